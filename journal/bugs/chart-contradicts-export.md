@@ -11,5 +11,3 @@
 **Test.** `IncidentTimelineTest` and `chart.test.js`.
 
 **Cost.** Each gate keeps a second ring per incident metric, which grows to between 512 KiB and 8 MiB. A chart begins no earlier than that ring. `canary_ratio` and `control_ratio` of a series are now of reported events.
-
-**Limit.** A flood that lowers the counted events has its step in the chart, but the live row has no onset once the flood's first events no longer stand out.

@@ -6,6 +6,8 @@
 
 **Cause.** The command posts batches, and a later batch's refusal became its result. `model register --label` had the same mistake.
 
-**Fix.** Once a step has taken effect, a refusal becomes exit code 7, with a message that names the effect.
+**Fix.** The command has the server check every later batch, with `POST /v1/incidents/preview`, before it posts the first. So an invalid row refuses the whole file. If a step fails after an earlier one has taken effect, as in an outage, the exit code is 7, and the message names the effect.
 
-**Test.** `CommandOutcomesIT.refusalOfALaterBatchOfIncidentsIsNoRefusalOfTheFile`.
+**Test.** `CommandOutcomesIT.invalidRowOfALaterBatchOfIncidentsRefusesTheWholeFile`.
+
+**Cost.** One more request per 1,000 rows after the first 1,000.

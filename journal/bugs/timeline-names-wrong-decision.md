@@ -8,6 +8,6 @@
 
 **Fix.** A revert records when its order was issued, and counts from then. Decisions from before the assignment of the previous model are ignored, so a lease expiry has no decision. Nor has an order that only a robot kept, if it is saved after the switch.
 
-**Test.** `TimelineBuilderTest`.
+**Test.** `TimelineBuilderTest`, and `timeline.test.js` with a real agent and browser.
 
 **Cost.** `Origin.order_epoch_millis` needs feature level 3.

@@ -7,6 +7,13 @@ groups:
         expr: >-
           3600 * sum by (metric) (rate(koru_ingest_incidents_total[5m]))
           / scalar(sum(rate(koru_ingest_working_seconds_total[5m])))
+      # These two keep their last values while no leader can count the robots, so that an outage resolves no alert.
+      - record: koru:rollout_unreverted_robots
+        expr: >-
+          max by (rollout) (koru_rollout_unreverted_robots)
+          or (koru:rollout_unreverted_robots unless on () koru_rollout_gauges_complete == 1)
+      - record: koru:recall_unreverted_robots
+        expr: max(koru_recall_unreverted_robots) or koru:recall_unreverted_robots
       - alert: KoruNodeDown
         expr: up{job="koru"} == 0
         for: 1m
@@ -69,7 +76,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The gate of {{ $labels.rollout }} has no current data from some sites."
-      # Not increase(): a restarted controller counts the whole decision log again.
+      # Not increase(): a controller's first sample has the whole decision log, and a restore lowers the count.
       - alert: KoruRollback
         expr: >-
           max by (kind) (koru_controller_decisions_total{kind=~"rollback|cohort_rollback|suspend|recall"})
@@ -78,11 +85,17 @@ groups:
         annotations:
           summary: "A {{ $labels.kind }} decision was saved. See 'koru rollout history'."
       - alert: KoruRobotsNotReverted
-        expr: max by (rollout) (koru_rollout_unreverted_robots) > 0
+        expr: koru:rollout_unreverted_robots > 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} robots have not confirmed the rollback. See 'koru rollout status {{ $labels.rollout }}'."
+      - alert: KoruRecalledModelRunning
+        expr: koru:recall_unreverted_robots > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} robots last reported a recalled model. See 'koru robot summary'."
       - alert: KoruStageOverdue
         expr: max by (rollout) (koru_rollout_overdue) == 1
         labels: {severity: warning}

@@ -37,3 +37,22 @@ tests:
             exp_annotations: { summary: Node a has a storage problem. See 'koru cluster status'. }
       - { eval_time: 150s, alertname: KoruStorageProblem, exp_alerts: *storage_alerts }
       - { eval_time: 210s, alertname: KoruStorageProblem, exp_alerts: *storage_alerts }
+  # A partition is down from 1 min to 10 min. Then the robots have confirmed, and another scrape has read the last 0.
+  - interval: 1m
+    input_series:
+      - { series: 'koru_rollout_unreverted_robots{rollout="picker"}', values: 3 stale }
+      - { series: koru_rollout_gauges_complete, values: 1 0x8 1 1 }
+      - { series: koru_recall_unreverted_robots, values: 2 stale _x8 0 0 }
+    alert_rule_test:
+      - eval_time: 9m
+        alertname: KoruRobotsNotReverted
+        exp_alerts:
+          - exp_labels: { severity: critical, rollout: picker }
+            exp_annotations: { summary: 3 robots have not confirmed the rollback. See 'koru rollout status picker'. }
+      - eval_time: 9m
+        alertname: KoruRecalledModelRunning
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: 2 robots last reported a recalled model. See 'koru robot summary'. }
+      - { eval_time: 11m, alertname: KoruRobotsNotReverted, exp_alerts: [] }
+      - { eval_time: 11m, alertname: KoruRecalledModelRunning, exp_alerts: [] }

@@ -103,6 +103,21 @@ test("a robot appears once it is imported", async () => {
   assert.ok(await page.locator("#missing").isHidden());
 });
 
+test("a notice does not outdate an open approval dialog", async () => {
+  await cluster.runCommand("model", "register", await cluster.createFile("model.bin", "noticed"), "--name", "noticed");
+  const stages = [{ percent: 50, require_approval: true, min_soak_seconds: 1, timeout_seconds: 1 }, { percent: 100 }];
+  const { revision } = await cluster.startSpec({ name: "noticed", model: "noticed", stages });
+  await openPage("/fleet");
+  // The dialog opens on the status from before the notice.
+  await editResponses("/rollouts", ({ items }) => ({ items: items.map((item) => ({ ...item, revision })) }));
+  await page.evaluate(() => (globalThis.location.hash = "noticed"));
+  await page.locator("#timeline").getByText("has exceeded its timeout").waitFor();
+  await page.locator("#approve").click();
+  await page.getByRole("button", { name: "Confirm" }).click();
+  await page.locator("#timeline").getByText("approve", { exact: true }).waitFor();
+  await cluster.runCommand("rollout", "rollback", "noticed");
+});
+
 test("an open rollback dialog names the stage that it affects", async () => {
   await cluster.startRelease("advancing");
   await openPage("advancing");

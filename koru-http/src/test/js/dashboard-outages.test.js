@@ -122,6 +122,37 @@ test("a rollback that one controller cannot save goes to the others", async () =
   await page.close();
 });
 
+test("a provisional refusal of a rollback is the result only if no other controller accepts it", async () => {
+  await cluster.startRelease("refused");
+  const page = await openPage("refused");
+  await page.locator("#cluster").getByText("node-3").first().waitFor();
+  // The other headers are the server's own, which must let a page read the refusal of another origin.
+  const { headers } = await page.evaluate(async () => ({ headers: [...(await fetch("/v1/cluster")).headers] }));
+  const refusal = {
+    status: 409,
+    headers: {
+      ...Object.fromEntries(headers.filter(([name]) => name.startsWith("access-control"))),
+      "Koru-Provisional-Refusal": "true",
+    },
+    json: { error: "conflict", message: "an outdated objection", refused: true },
+  };
+  const askedOrigins = new Set();
+  await page.route("**/rollback", (route) => {
+    askedOrigins.add(new URL(route.request().url()).origin);
+    return route.fulfill(refusal);
+  });
+  await page.locator("#rollback").click();
+  await page.getByRole("button", { name: "Confirm" }).click();
+  await page.getByText("This attempt was refused: an outdated objection").waitFor();
+  assert.equal(askedOrigins.size, cluster.addresses.length);
+
+  await page.unroute("**/rollback");
+  await page.route("**/rollback", (route) => route.fulfill(refusal), { times: 1 });
+  await page.getByRole("button", { name: "Confirm" }).click();
+  await waitForRollbacks("refused", ["rollback"]);
+  await page.close();
+});
+
 test("signing out and in works after the serving node is killed", async () => {
   const page = await openPage("picker");
   await page.locator("#cluster").getByText("node-3").first().waitFor();

@@ -90,7 +90,7 @@ test("every alert rule evaluates, and names only metrics that the servers export
   const { groups } = await callPrometheus("rules");
   for (const rule of groups[0].rules) {
     assert.equal(rule.health, "ok", rule.name);
-    await Promise.all(rule.query.match(/(koru|disk)_\w+|\bup\b/g).map(waitForSeries));
+    await Promise.all(rule.query.match(/(koru|disk)[_:]\w+|\bup\b/g).map(waitForSeries));
   }
 });
 

@@ -1,6 +1,6 @@
 // The buttons that change a rollout, and their confirmation dialog.
 
-/** @import {RolloutStatus, Selector, TokenInfo} from "api-types" */
+/** @import {Decision, RolloutStatus, Selector, TokenInfo} from "api-types" */
 import { ApiError, callApi, describeError, hasToken } from "./api.js";
 import { getElement, getInput, setContent, showPage } from "./dom.js";
 import { formatConstant } from "./format.js";
@@ -51,6 +51,8 @@ let dialogTarget;
 let tokenSelector = null;
 /** @type {string[] | null} */
 let siteNames = null;
+/** @type {Decision[]} */
+let knownDecisions = [];
 
 const dialog = /** @type {HTMLDialogElement} */ (getElement("confirmation"));
 getElement("cancel").onclick = () => dialog.close();
@@ -71,6 +73,22 @@ export function resetActions() {
   dialog.close();
   setContent("action-outcome");
   newestStatus = undefined;
+  knownDecisions = [];
+}
+
+/** @param {Decision[]} decisions those of the displayed rollout, oldest first */
+export function setDecisions(decisions) {
+  knownDecisions = decisions;
+}
+
+/**
+ * Returns the revision after the notices that directly follow `revision`. A notice changes nothing else.
+ * @param {number} revision
+ * @returns {number}
+ */
+function skipNotices(revision) {
+  const isNotice = knownDecisions.some((next) => next.revision === revision + 1 && next.kind === "notice");
+  return isNotice ? skipNotices(revision + 1) : revision;
 }
 
 /** @param {string[] | null} names the sites that can be rolled back alone, or null while they are unknown */
@@ -167,7 +185,7 @@ function openDialog({ name: action, effect }, rolloutName, rollout) {
     const body = {
       reason: getInput("reason").value || null,
       ...(action === "rollback" && { selector: getSelector() }),
-      ...(!UNCONDITIONAL_ACTIONS.includes(action) && { expected_revision: rollout?.revision }),
+      ...(!UNCONDITIONAL_ACTIONS.includes(action) && { expected_revision: rollout && skipNotices(rollout.revision) }),
     };
     // A repeated request keeps its key, and one with another scope or reason needs its own.
     const idempotencyKey = idempotencyKeysByBody.get(JSON.stringify(body)) ?? crypto.randomUUID();

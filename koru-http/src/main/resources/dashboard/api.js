@@ -106,11 +106,7 @@ export function callApi(path, mutation) {
       const origin = candidates.shift();
       if (origin === undefined) {
         if (runningCount === 0) {
-          reject(
-            failures.find((failure) => failure.code === "reverting") ??
-              (mutation && failures.find((failure) => !failure.refused)) ??
-              failures.at(-1),
-          );
+          reject(mutation ? summarizeFailures(failures) : failures.at(-1));
         }
         return;
       }
@@ -126,8 +122,7 @@ export function callApi(path, mutation) {
         const failure =
           error instanceof ApiError ? error : new ApiError("unavailable", `${origin} did not answer`, false);
         failures.push(failure);
-        // A controller that answers "reverting" may be cut off from a majority that can save the request.
-        if (!RETRYABLE_CODES.includes(failure.code) && failure.code !== "reverting") {
+        if (isFinal(failure)) {
           candidates.length = 0;
           if (!mutation || !failure.refused) {
             reject(failure);
@@ -139,6 +134,28 @@ export function callApi(path, mutation) {
     };
     startAttempt();
   });
+}
+
+/**
+ * Returns the result of a mutation whose attempts have all failed.
+ * @param {ApiError[]} failures
+ */
+function summarizeFailures(failures) {
+  const refusal = failures.find(isFinal) ?? failures.find((failure) => failure.provisional);
+  const unknown = failures.find((failure) => !failure.refused);
+  const result = failures.find((failure) => failure.code === "reverting") ?? unknown ?? refusal ?? failures.at(-1);
+  return unknown && result?.code !== "reverting" && refusal?.refused
+    ? new ApiError(unknown.code, `${unknown.message}, and another controller refused: ${refusal.message}`, false)
+    : result;
+}
+
+/**
+ * Returns whether no other controller needs to be asked. One that answers "reverting", or refuses provisionally, may be
+ * cut off from a majority that can save the request.
+ * @param {ApiError} failure
+ */
+function isFinal(failure) {
+  return !RETRYABLE_CODES.includes(failure.code) && failure.code !== "reverting" && !failure.provisional;
 }
 
 /**
@@ -165,7 +182,7 @@ async function sendRequest(origin, path, token, mutation) {
   if (result.error === "unauthenticated" && token === sessionStorage.getItem(TOKEN_KEY)) {
     handleRejectedToken(result.message);
   }
-  throw new ApiError(result.error, result.message, result.refused);
+  throw new ApiError(result.error, result.message, result.refused, response.headers.has("Koru-Provisional-Refusal"));
 }
 
 export class ApiError extends Error {
@@ -173,11 +190,13 @@ export class ApiError extends Error {
    * @param {string} code
    * @param {string} message
    * @param {boolean} refused whether the request is known to have had no effect
+   * @param {boolean} provisional whether another controller may accept the request
    */
-  constructor(code, message, refused) {
+  constructor(code, message, refused, provisional = false) {
     super(message);
     this.code = code;
     this.refused = refused;
+    this.provisional = provisional;
   }
 }
 

@@ -1,5 +1,5 @@
 /** @import {Cohort, Decision, ModelInfo, RolloutStatus} from "api-types" */
-import { renderActions, setSiteNames, showRollbackForm } from "./actions.js";
+import { renderActions, setDecisions, setSiteNames, showRollbackForm } from "./actions.js";
 import { fetchForView, isOutage, prefetchPath } from "./api.js";
 import { getAppliedStamp } from "./cluster-view.js";
 import { CohortMap } from "./cohort-map.js";
@@ -98,6 +98,7 @@ function pollDetails(getStatus, getStateVersion, signal) {
     if (items.length > 0) {
       decisions.push(...items);
       renderTimeline(decisions);
+      setDecisions(decisions);
       cohortMap.setDecisions(decisions);
       finding.setDecisions(decisions);
     }

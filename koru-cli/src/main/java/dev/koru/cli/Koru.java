@@ -8,6 +8,7 @@ import dev.koru.cli.access.PolicyCommand;
 import dev.koru.cli.access.SigningKeyCommand;
 import dev.koru.cli.access.TokenCommand;
 import dev.koru.cli.cluster.ClusterCommand;
+import dev.koru.cli.common.ExitCodes;
 import dev.koru.cli.fleet.FleetCommand;
 import dev.koru.cli.metric.MetricCommand;
 import dev.koru.cli.model.ModelCommand;
@@ -18,6 +19,7 @@ import dev.koru.cli.rollout.RolloutCommand;
 import dev.koru.cli.server.ServerCommand;
 import dev.koru.cli.webhook.WebhookCommand;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -27,6 +29,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
 
 /** The {@code koru} command. It builds only the subcommand that the arguments name, to keep start-up short. */
 @Command(
@@ -89,8 +92,22 @@ public final class Koru {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Instant.class, text -> Times.parseTime(text).orElseThrow())
                 .setExpandAtFiles(false)
+                .setExecutionStrategy(Koru::executeCommand)
                 .setExecutionExceptionHandler(errorHandler)
                 .setParameterExceptionHandler(errorHandler);
+    }
+
+    /** Writers and print streams swallow their failures, so a truncated result would otherwise be a success. */
+    private static int executeCommand(ParseResult parseResult) {
+        int exitCode = new CommandLine.RunLast().execute(parseResult);
+        List<CommandLine> commands = parseResult.asCommandLineList();
+        CommandLine command = commands.get(commands.size() - 1);
+        command.getOut().flush();
+        if (!System.out.checkError()) {
+            return exitCode;
+        }
+        command.getErr().println("error: the command has run, but its standard output could not be written");
+        return exitCode == ExitCodes.SUCCESS ? ExitCodes.FAILURE : exitCode;
     }
 
     /** Builds only the subcommand {@code verb} if the group has it and is not itself executable. */

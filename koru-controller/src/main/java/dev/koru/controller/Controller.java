@@ -181,7 +181,7 @@ public final class Controller {
                         .mapToObj(index -> environment.createEventLoop("controller-service-" + index))
                         .toList());
         Supplier<LocalObservation> observer = () -> LocalObservation.capture(context, replica, service, tracker);
-        ControllerMetrics.start(context, registry, replicaLoop, observer);
+        ControllerMetrics.start(context, registry, replicaLoop, observer, replica::hasCaughtUp);
 
         RequestExecutor requests = new RequestExecutor(environment, replica);
 

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
@@ -32,6 +33,7 @@ final class ControllerMetrics {
 
     private final MeterRegistry registry;
     private final List<Gauge> dataAgeGauges = new ArrayList<>();
+    private boolean hasDecisionCounters;
     private volatile Optional<LocalObservation> latest = Optional.empty();
 
     private ControllerMetrics(MeterRegistry registry) {
@@ -39,16 +41,25 @@ final class ControllerMetrics {
     }
 
     static void start(
-            NodeContext context, MeterRegistry registry, EventLoop eventLoop, Supplier<LocalObservation> observer) {
+            NodeContext context,
+            MeterRegistry registry,
+            EventLoop eventLoop,
+            Supplier<LocalObservation> observer,
+            BooleanSupplier catchUp) {
         ControllerMetrics metrics = new ControllerMetrics(registry);
         metrics.registerReplicaMeters();
         metrics.registerPartitionMeters(context.directory().getTopology().getPartitionsCount());
         metrics.registerRolloutMeters(context.environment());
-        eventLoop.scheduleRepeating(REFRESH_PERIOD, () -> metrics.refreshMeters(observer.get()));
+        eventLoop.scheduleRepeating(
+                REFRESH_PERIOD, () -> metrics.refreshMeters(observer.get(), catchUp.getAsBoolean()));
     }
 
-    private void refreshMeters(LocalObservation observation) {
+    private void refreshMeters(LocalObservation observation, boolean caughtUp) {
         latest = Optional.of(observation);
+        if (caughtUp && !hasDecisionCounters) {
+            hasDecisionCounters = true;
+            registerDecisionCounters();
+        }
         registerPartitionMeters(observation.dataAgesMillis().size());
     }
 
@@ -120,6 +131,10 @@ final class ControllerMetrics {
                         .mapToInt(rollout ->
                                 Cohorts.countRobots(local.state().getInventory(), Rollouts.getCanaryCohorts(rollout)))
                         .sum());
+    }
+
+    /** Before the replica has caught up, the counts rise with the replay of the log, which would look like new decisions. */
+    private void registerDecisionCounters() {
         for (DecisionKind kind : DecisionKind.values()) {
             FunctionCounter.builder(
                             "koru.controller.decisions",

@@ -2,6 +2,7 @@ package dev.koru.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.api.rollout.DecisionKind;
 import dev.koru.cluster.NodeContext;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.service.LocalObservation;
@@ -13,22 +14,40 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ControllerMetricsTest {
     private final ControllerCluster cluster = new ControllerCluster();
     private final MeterRegistry registry = new SimpleMeterRegistry();
     private final List<Optional<Long>> dataAgesMillis = new ArrayList<>(List.of(Optional.of(1000L)));
+    private boolean caughtUp;
 
-    @Test
-    void dataAgeGaugesFollowThePartitions() {
+    @BeforeEach
+    void startMetrics() {
         NodeContext context = cluster.startProcess("observer");
         ControllerMetrics.start(
                 context,
                 registry,
                 context.environment().createEventLoop("metrics"),
                 () -> new LocalObservation(
-                        ControllerState.getDefaultInstance(), null, Map.of(), List.copyOf(dataAgesMillis)));
+                        ControllerState.getDefaultInstance(), null, Map.of(), List.copyOf(dataAgesMillis)),
+                () -> caughtUp);
+    }
+
+    @Test
+    void decisionCountersAppearOnceTheReplicaHasCaughtUp() {
+        cluster.runSeconds(2);
+        assertThat(registry.find("koru.controller.decisions").meters()).isEmpty();
+
+        caughtUp = true;
+        cluster.runSeconds(2);
+
+        assertThat(registry.find("koru.controller.decisions").meters()).hasSameSizeAs(DecisionKind.values());
+    }
+
+    @Test
+    void dataAgeGaugesFollowThePartitions() {
         assertThat(readDataAges()).containsExactly(1.0);
 
         dataAgesMillis.addAll(List.of(Optional.of(2000L), Optional.empty()));

@@ -1,6 +1,7 @@
 package dev.koru.http;
 
 import dev.koru.api.ControllerApi;
+import dev.koru.api.model.ModelInfo;
 import dev.koru.api.robot.RobotCounts;
 import dev.koru.api.robot.RobotCountsQuery;
 import dev.koru.api.rollout.RolloutProgress;
@@ -16,9 +17,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,8 +57,13 @@ final class RolloutMetrics {
     synchronized String scrapeMetrics(boolean showsNames) {
         rows.values().forEach(List::clear);
         CompletableFuture<List<RobotCounts>> sites = controller.robots().countRobots(new RobotCountsQuery(null));
-        readValue(controller.rollouts().listRollouts())
-                .ifPresent(rollouts -> addRollouts(rollouts, showsNames ? RolloutStatus::name : RolloutStatus::id));
+        CompletableFuture<List<ModelInfo>> models = controller.models().listModels();
+        Optional<List<RolloutStatus>> rollouts = readValue(controller.rollouts().listRollouts());
+        rollouts.ifPresent(statuses -> {
+            addRollouts(statuses, showsNames ? RolloutStatus::name : RolloutStatus::id);
+            readValue(models.thenCombine(sites, (infos, counts) -> countRecalledRobots(infos, statuses, counts)))
+                    .ifPresent(count -> addValue("koru.recall.unreverted.robots", Tags.empty(), count));
+        });
         List<RobotCounts> counts = readValue(sites).orElse(List.of());
         for (int index = 0; index < counts.size(); index++) {
             addSite(
@@ -103,6 +111,29 @@ final class RolloutMetrics {
             addValue("koru.rollout.observed.robots", tags, progress.observedCandidateCount());
             addValue("koru.rollout.unreverted.robots", tags, progress.countPendingReverts());
         }));
+        addFlag(
+                "koru.rollout.gauges.complete",
+                Tags.empty(),
+                progressReads.values().stream().noneMatch(CompletableFuture::isCompletedExceptionally));
+    }
+
+    /**
+     * Counts the robots whose last reported model is recalled. Models that only rollouts have assigned are omitted: their
+     * progress counts those robots, and knows when a lease has expired.
+     */
+    private static int countRecalledRobots(
+            List<ModelInfo> models, List<RolloutStatus> rollouts, List<RobotCounts> sites) {
+        Set<String> rolloutDigests =
+                rollouts.stream().map(RolloutStatus::modelDigest).collect(Collectors.toSet());
+        Set<String> digests = models.stream()
+                .filter(model -> model.recalled() && (model.baseline() || !rolloutDigests.contains(model.digest())))
+                .map(ModelInfo::digest)
+                .collect(Collectors.toSet());
+        return sites.stream()
+                .flatMap(site -> site.models().stream())
+                .filter(count -> count.digest() != null && digests.contains(count.digest()))
+                .mapToInt(RobotCounts.ModelCount::robotCount)
+                .sum();
     }
 
     private void addActiveRollout(RolloutStatus rollout, Tags tags) {

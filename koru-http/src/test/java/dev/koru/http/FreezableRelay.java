@@ -6,6 +6,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -17,10 +19,12 @@ final class FreezableRelay implements AutoCloseable {
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
     private final AtomicBoolean rejectsNextConnection = new AtomicBoolean();
-    private volatile boolean frozen;
+    private final Set<URI> frozenServers = ConcurrentHashMap.newKeySet();
+    private volatile URI currentServer;
 
     FreezableRelay(URI server) throws IOException {
-        threads.execute(() -> acceptConnections(server));
+        currentServer = server;
+        threads.execute(this::acceptConnections);
     }
 
     URI getUrl() {
@@ -28,7 +32,12 @@ final class FreezableRelay implements AutoCloseable {
     }
 
     void freeze() {
-        frozen = true;
+        frozenServers.add(currentServer);
+    }
+
+    /** Sends new connections to another server, as a load balancer does. */
+    void selectServer(URI server) {
+        currentServer = server;
     }
 
     void rejectNextConnection() {
@@ -44,7 +53,7 @@ final class FreezableRelay implements AutoCloseable {
         }
     }
 
-    private void acceptConnections(URI server) {
+    private void acceptConnections() {
         try {
             while (true) {
                 Socket client = listener.accept();
@@ -52,24 +61,25 @@ final class FreezableRelay implements AutoCloseable {
                     client.close();
                     continue;
                 }
+                URI server = currentServer;
                 Socket backend = new Socket(server.getHost(), server.getPort());
                 sockets.addAll(List.of(client, backend));
-                threads.execute(() -> copyBytes(client, backend));
-                threads.execute(() -> copyBytes(backend, client));
+                threads.execute(() -> copyBytes(client, backend, server));
+                threads.execute(() -> copyBytes(backend, client, server));
             }
         } catch (IOException closed) {
             // The test has ended.
         }
     }
 
-    private void copyBytes(Socket source, Socket target) {
+    private void copyBytes(Socket source, Socket target, URI server) {
         byte[] buffer = new byte[1 << 16];
         try {
             int count;
-            while ((count = source.getInputStream().read(buffer)) >= 0 && !frozen) {
+            while ((count = source.getInputStream().read(buffer)) >= 0 && !frozenServers.contains(server)) {
                 target.getOutputStream().write(buffer, 0, count);
             }
-            if (!frozen) {
+            if (!frozenServers.contains(server)) {
                 target.shutdownOutput();
             }
         } catch (IOException closed) {

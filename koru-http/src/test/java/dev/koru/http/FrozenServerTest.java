@@ -89,6 +89,40 @@ class FrozenServerTest {
         assertThat(result.get(90, TimeUnit.SECONDS)).isEqualTo(ErrorCode.UNAUTHENTICATED);
     }
 
+    /** Other requests have a read timeout of seconds, and a repair has no leader that could be asked. */
+    @Test
+    void slowRequestEndsIfItsNodeFreezesBehindALoadBalancer() throws Exception {
+        var results = sendEveryKind(relay.getUrl());
+        try (StubNode newLeader = new StubNode()) {
+            newLeader.setAnswer("ClusterApi.getSettings", arguments -> null);
+            follower.setFailure("ClusterApi.getSettings", ApiException.notLeader(newLeader.getUrl()));
+
+            relay.freeze();
+            relay.selectServer(follower.getUrl());
+
+            for (Endpoint.Kind kind : Endpoint.Kind.values()) {
+                if (kind.isSlow() && kind != Endpoint.Kind.REPAIR) {
+                    assertThat(results.get(kind).get(90, TimeUnit.SECONDS))
+                            .as("%s", kind)
+                            .isEqualTo(kind.isRead() ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN);
+                }
+            }
+        }
+    }
+
+    @Test
+    void slowRequestContinuesIfALoadBalancerSendsItsProbesToAnotherNode() throws Exception {
+        leader.setAnswer("ClusterApi.getSettings", arguments -> null);
+        follower.setFailure("ClusterApi.getSettings", ApiException.notLeader(leader.getUrl()));
+        CompletableFuture<ErrorCode> result = sendRequest(relay.getUrl(), Endpoint.Kind.SLOW_READ);
+        assertThat(arrivals.tryAcquire(60, TimeUnit.SECONDS)).isTrue();
+
+        relay.selectServer(follower.getUrl());
+        tokenLookup.completeOnTimeout(Optional.empty(), 13, TimeUnit.SECONDS);
+
+        assertThat(result.get(90, TimeUnit.SECONDS)).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    }
+
     /** Returns once the leader has received every request. */
     private Map<Endpoint.Kind, CompletableFuture<ErrorCode>> sendEveryKind(URI server) throws InterruptedException {
         Map<Endpoint.Kind, CompletableFuture<ErrorCode>> results = new EnumMap<>(Endpoint.Kind.class);

@@ -2,9 +2,15 @@ package dev.koru.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.api.ApiException;
 import dev.koru.api.ControllerApi;
+import dev.koru.api.ErrorCode;
 import dev.koru.api.json.Json;
+import dev.koru.api.model.ModelApi;
+import dev.koru.api.model.ModelInfo;
 import dev.koru.api.robot.RobotApi;
+import dev.koru.api.robot.RobotCounts;
+import dev.koru.api.robot.RobotCounts.ModelCount;
 import dev.koru.api.rollout.RolloutApi;
 import dev.koru.api.rollout.RolloutProgress;
 import dev.koru.api.rollout.RolloutStatus;
@@ -20,11 +26,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class UnrevertedGaugeTest {
     private final List<String> queriedIds = new ArrayList<>();
     private final Map<String, Map<String, Integer>> countsById =
             new HashMap<>(Map.of("r0", Map.of("unreverted_count", 3)));
+    private final List<ModelInfo> models = new ArrayList<>();
+    private final List<RobotCounts> sites = new ArrayList<>();
+    private boolean partitionDown;
     private final RolloutMetrics metrics = createMetrics();
 
     @Test
@@ -57,16 +68,53 @@ class UnrevertedGaugeTest {
         }
     }
 
+    /** The rollouts have the digest {@code d}. */
+    @ParameterizedTest
+    @CsvSource({"e, true, true, 10", "e, false, true, 10", "d, true, true, 10", "d, false, true, 0", "e, true, false, 0"
+    })
+    void countsRobotsOnARecalledModelThatNoRolloutCovers(
+            String digest, boolean baseline, boolean recalled, int expectedCount) {
+        models.add(new ModelInfo("m", digest, 1, Instant.EPOCH, "admin", baseline, recalled));
+        List<ModelCount> counts = List.of(new ModelCount("m", digest, 5), new ModelCount("unregistered", null, 2));
+        for (String site : List.of("bonn", "lyon")) {
+            sites.add(new RobotCounts(site, null, null, null, 7, 2, 5, 0, 0, counts));
+        }
+
+        assertThat(metrics.scrapeMetrics(false)).contains("\nkoru_recall_unreverted_robots " + expectedCount + ".0\n");
+    }
+
+    @Test
+    void marksTheGaugesAsIncompleteWhileAPartitionIsDown() {
+        assertThat(metrics.scrapeMetrics(false)).contains("koru_rollout_gauges_complete 1.0");
+
+        partitionDown = true;
+
+        assertThat(metrics.scrapeMetrics(false))
+                .contains("koru_rollout_gauges_complete 0.0")
+                .doesNotContain("unreverted_robots");
+    }
+
     private RolloutMetrics createMetrics() {
-        RolloutApi rollouts = createStub(
-                RolloutApi.class,
-                (method, arguments) -> CompletableFuture.completedFuture(
-                        method.equals("getProgress") ? readProgress((String) arguments[0]) : listRollouts()));
-        RobotApi robots =
-                createStub(RobotApi.class, (method, arguments) -> CompletableFuture.completedFuture(List.of()));
+        Map<String, Object> resources = Map.of(
+                "rollouts",
+                createStub(
+                        RolloutApi.class,
+                        (method, arguments) -> method.equals("getProgress")
+                                ? queryPartitions(readProgress((String) arguments[0]))
+                                : CompletableFuture.completedFuture(listRollouts())),
+                "robots",
+                createStub(RobotApi.class, (method, arguments) -> queryPartitions(sites)),
+                "models",
+                createStub(ModelApi.class, (method, arguments) -> CompletableFuture.completedFuture(models)));
         return new RolloutMetrics(
-                createStub(ControllerApi.class, (method, arguments) -> method.equals("robots") ? robots : rollouts),
+                createStub(ControllerApi.class, (method, arguments) -> resources.get(method)),
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
+    }
+
+    private CompletableFuture<Object> queryPartitions(Object result) {
+        return partitionDown
+                ? CompletableFuture.failedFuture(new ApiException(ErrorCode.UNAVAILABLE, "partition 0 has no leader"))
+                : CompletableFuture.completedFuture(result);
     }
 
     private RolloutProgress readProgress(String rolloutId) {

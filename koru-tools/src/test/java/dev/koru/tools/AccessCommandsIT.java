@@ -67,6 +67,19 @@ class AccessCommandsIT {
     }
 
     @Test
+    void secretFileOfAnotherRequestIsRefused() {
+        cluster.runCommand("token create first --role admin --secret-file ./first.secret", 0);
+        String webhookCreation = "webhook create second --url http://localhost:1 --events recall --idempotency-key 2";
+
+        cluster.runCommand(webhookCreation + " --secret-file ./first.secret", ExitCodes.INVALID_INPUT);
+
+        cluster.runCommand(webhookCreation + " --secret-file ./second.secret", 0);
+        cluster.runCommand(
+                "token create third --role admin --idempotency-key 3 --secret-file ./second.secret",
+                ExitCodes.INVALID_INPUT);
+    }
+
+    @Test
     void generatedSigningKeySignsModels() throws IOException {
         cluster.runCommand("signing-key create build --secret-file ./build.key", 0);
         Files.writeString(cluster.resolvePath("signed.bin"), "signed");

@@ -6,8 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.koru.cli.common.ExitCodes;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -72,22 +74,26 @@ class CommandOutcomesIT {
     }
 
     @Test
-    void refusalOfALaterBatchOfIncidentsIsNoRefusalOfTheFile() throws IOException {
-        Files.writeString(
-                cluster.resolvePath("incidents.csv"),
-                IntStream.rangeClosed(0, 1000)
-                        .mapToObj(index -> "%s,takeover,%s,key-%d\n"
-                                .formatted(index < 1000 ? "riga-pick" : "unknown", Instant.now(), index))
-                        .collect(Collectors.joining("", "robot_id,metric,time,idempotency_key\n", "")));
+    void invalidRowOfALaterBatchOfIncidentsRefusesTheWholeFile() throws IOException {
+        Path file = cluster.resolvePath("incidents.csv");
+        String validRows = IntStream.range(0, 2000)
+                .mapToObj(index -> "riga-pick,takeover,%s,key-%d\n".formatted(Instant.now(), index))
+                .collect(Collectors.joining("", "robot_id,metric,time,idempotency_key\n", ""));
+        for (String invalidRow : List.of(
+                "unknown,takeover," + Instant.now(),
+                "riga-pick,unknown," + Instant.now(),
+                "riga-pick,takeover," + Instant.EPOCH)) {
+            Files.writeString(file, validRows + invalidRow + ",last\n");
+            JsonNode error = cluster.runCommand("report post-incidents ./incidents.csv --json", ExitCodes.INVALID_INPUT)
+                    .parseJson();
+            assertThat(error.get("refused").asBoolean()).isTrue();
+        }
 
-        JsonNode error = cluster.runCommand("report post-incidents ./incidents.csv --json", ExitCodes.OUTCOME_UNKNOWN)
-                .parseJson();
+        Files.writeString(file, validRows);
 
-        assertThat(error.get("refused").asBoolean()).isFalse();
-        assertThat(error.get("message").asText())
-                .contains("first 1000 of 1001 rows", "'unknown' is not in the inventory");
-        // The repetition counts nothing new, so it is a refusal.
-        cluster.runCommand("report post-incidents ./incidents.csv", ExitCodes.INVALID_INPUT);
+        assertThat(cluster.runCommand("report post-incidents ./incidents.csv", 0)
+                        .output())
+                .contains("Counted 2000 incidents; 0 had been counted before");
     }
 
     @Test

@@ -3,10 +3,17 @@ package dev.koru.tools;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.cli.common.ExitCodes;
 import dev.koru.server.local.KoruLauncher;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,6 +24,20 @@ class LauncherIT {
         assertThat(KoruLauncher.createProcess(List.of("--version")).start().getInputStream())
                 .asString(UTF_8)
                 .containsPattern("^koru \\d+\\.\\d+");
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void failsIfTheResultCannotBeWritten(@TempDir Path directory) throws Exception {
+        Path file =
+                Files.writeString(directory.resolve("fleet.csv"), "robot_id,site,hardware_revision,task\n1,a,x,pick\n");
+
+        Process process = KoruLauncher.createProcess(List.of("fleet", "validate", file.toString(), "--json"))
+                .redirectOutput(new File("/dev/full"))
+                .start();
+
+        assertThat(process.getErrorStream()).asString(UTF_8).contains("standard output could not be written");
+        assertThat(process.waitFor()).isEqualTo(ExitCodes.FAILURE);
     }
 
     @ParameterizedTest

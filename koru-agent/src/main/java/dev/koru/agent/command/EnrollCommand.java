@@ -40,7 +40,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "enroll",
-        description = "Have the cluster certify the robot's key, and create agent.yaml unless it exists.")
+        description =
+                "Have the cluster certify the robot's key, and create agent.yaml unless it exists. Needs an enroller or admin token.")
 final class EnrollCommand implements Callable<Integer> {
     @Spec
     CommandSpec command;
@@ -62,31 +63,8 @@ final class EnrollCommand implements Callable<Integer> {
             description = "Directory that contains client.yaml (default: KORU_CLUSTER_DIRECTORY or .koru).")
     Path clusterDirectory;
 
-    @Option(
-            names = "--endpoint",
-            paramLabel = "URL",
-            split = ",",
-            defaultValue = "${env:KORU_ENDPOINTS}",
-            description = "Controller URL, https://HOST:PORT (or KORU_ENDPOINTS).")
-    @Nullable
-    List<URI> endpoints;
-
-    @Option(
-            names = "--ca-certificate",
-            paramLabel = "FILE",
-            defaultValue = "${env:KORU_CA_CERTIFICATE}",
-            description = "The cluster's node CA certificate (or KORU_CA_CERTIFICATE).")
-    @Nullable
-    Path caCertificateFile;
-
-    @Option(
-            names = "--token-file",
-            paramLabel = "FILE",
-            defaultValue = "${env:KORU_TOKEN_FILE}",
-            description =
-                    "File with an enroller or admin token (or KORU_TOKEN_FILE, or the token itself in KORU_TOKEN).")
-    @Nullable
-    Path tokenFile;
+    @Mixin
+    ProfileOptions profile;
 
     @Option(names = "--json", description = "Print the result as one JSON object.")
     boolean json;
@@ -101,7 +79,7 @@ final class EnrollCommand implements Callable<Integer> {
         Validation.require(
                 installedModel == null || !Files.isDirectory(installedModel),
                 "--installed-model is a directory, expected one file");
-        ConnectionSettings settings = new ConnectionSettings(clusterDirectory, endpoints, caCertificateFile, tokenFile);
+        ConnectionSettings settings = profile.toSettings(clusterDirectory);
         List<URI> apiEndpoints = settings.readEndpoints();
         ServerTrust trust = settings.readTrust().ignoringDates();
         KoruClient client = KoruClient.connect(apiEndpoints, trust, settings.readToken());

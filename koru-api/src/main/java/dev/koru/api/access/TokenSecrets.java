@@ -11,6 +11,7 @@ import java.util.HexFormat;
 /** Generates bearer token secrets and the digests under which they are stored. */
 public final class TokenSecrets {
     private static final int SECRET_BYTES = 32;
+    private static final int CHECKSUM_LENGTH = 8;
 
     private TokenSecrets() {}
 
@@ -20,8 +21,19 @@ public final class TokenSecrets {
         return "koru_" + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
     }
 
-    public static boolean isGeneratedSecret(String text) {
-        return text.matches("koru_[A-Za-z0-9_-]{43}");
+    /** Returns a secret of the usual length with 210 random bits, which ends with a checksum of them and {@code idempotencyKey}. */
+    public static String generateSecret(String idempotencyKey) {
+        return replaceChecksum(generateSecret(), idempotencyKey);
+    }
+
+    /** Returns whether {@code text} comes from {@link #generateSecret(String)} with {@code idempotencyKey}. */
+    public static boolean isGeneratedSecret(String text, String idempotencyKey) {
+        return text.matches("koru_[A-Za-z0-9_-]{43}") && text.equals(replaceChecksum(text, idempotencyKey));
+    }
+
+    private static String replaceChecksum(String secret, String idempotencyKey) {
+        String prefix = secret.substring(0, secret.length() - CHECKSUM_LENGTH);
+        return prefix + computeDigest(prefix + idempotencyKey).substring(0, CHECKSUM_LENGTH);
     }
 
     /** Returns the SHA-256 of the UTF-8 encoding of {@code secret}, in lowercase hex. */

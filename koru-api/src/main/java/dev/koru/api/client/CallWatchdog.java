@@ -17,7 +17,7 @@ final class CallWatchdog implements AutoCloseable {
     /** How long a server may neither transfer a byte nor answer a probe. */
     static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
 
-    /** Behind a load balancer, another backend can answer the probes. A healthy server can queue an upload for a while. */
+    /** A healthy server can queue an upload for a while. */
     private static final int WRITE_TIMEOUT_SECONDS = 120;
 
     private static final int PROBE_PERIOD_SECONDS = 2;
@@ -36,7 +36,7 @@ final class CallWatchdog implements AutoCloseable {
     /**
      * Creates a watchdog that is not started yet.
      *
-     * @param probe blocks, and returns whether the server has answered
+     * @param probe blocks, and returns whether the call may still get a response
      * @param abortion makes the call fail; must not block
      */
     CallWatchdog(Duration silenceTimeout, BooleanSupplier probe, Runnable abortion) {

@@ -7,7 +7,9 @@ import dev.koru.api.ApiException;
 import dev.koru.api.CountingInputStream;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.ErrorResponse;
+import dev.koru.api.cluster.RequestStateQuery;
 import dev.koru.api.endpoint.ApiHeaders;
+import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.endpoint.Endpoint;
 import dev.koru.api.json.Json;
 import dev.koru.runtime.ProxySettings;
@@ -100,7 +102,9 @@ public final class HttpsTransport {
                 throw new ApiException(ErrorCode.UNAVAILABLE, "the request to " + destination + " was cancelled");
             }
             CallWatchdog watchdog = new CallWatchdog(
-                            silenceTimeout, () -> isResponsive(destination, silenceTimeout), sockets::closeSockets)
+                            silenceTimeout,
+                            () -> probeCall(destination, request, silenceTimeout),
+                            sockets::closeSockets)
                     .start();
             try (watchdog) {
                 writeBody(connection, sockets, request.body(), watchdog);
@@ -131,18 +135,35 @@ public final class HttpsTransport {
         }
     }
 
-    /** Any status will do, so a node that is overloaded or lacks a majority counts as responsive. */
-    private boolean isResponsive(Destination destination, Duration timeout) {
+    /**
+     * Returns whether {@code request} may still get a response. Behind a load balancer any node can answer, so for a slow
+     * request that the leader serves, the probe asks whether that request is running. Any error status counts as true, because
+     * the node may be overloaded, lack a majority, or run an earlier release.
+     */
+    private boolean probeCall(Destination destination, ApiRequest<?> request, Duration timeout) {
+        Endpoint.Kind kind = request.endpoint().kind();
+        boolean queriesState = kind.isSlow() && kind != Endpoint.Kind.REPAIR;
+        String target = queriesState
+                ? ApiRequest.encode(
+                                ClusterEndpoints.GET_REQUEST_STATE,
+                                new RequestStateQuery(request.idempotencyKey()),
+                                null,
+                                null,
+                                request.idempotencyKey())
+                        .target()
+                : "/healthz";
         return callWithSockets(destination, sockets -> {
             try {
                 HttpsURLConnection connection = connectWithEitherCertificate(
-                        sockets, () -> prepareConnection(destination.server().resolve("/healthz"), sockets, timeout));
-                if (connection.getResponseCode() == HttpURLConnection.HTTP_OK) {
-                    connection.getInputStream().close();
-                } else {
+                        sockets, () -> prepareConnection(destination.server().resolve(target), sockets, timeout));
+                if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
                     sockets.closeSockets();
+                    return true;
                 }
-                return true;
+                try (InputStream input = connection.getInputStream()) {
+                    return !queriesState
+                            || Json.MAPPER.readTree(input).path("running").asBoolean();
+                }
             } catch (IOException e) {
                 sockets.closeSockets();
                 return false;

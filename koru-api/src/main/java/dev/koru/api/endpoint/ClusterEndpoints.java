@@ -13,6 +13,8 @@ import dev.koru.api.cluster.BackupFileQuery;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.cluster.RepairRequest;
+import dev.koru.api.cluster.RequestState;
+import dev.koru.api.cluster.RequestStateQuery;
 import dev.koru.api.cluster.Settings;
 
 /** The endpoints of nodes, settings and backups. */
@@ -59,6 +61,13 @@ public final class ClusterEndpoints {
             SLOW_READ, "/backup", Role.BACKUP, NoParameters.class, byte[].class, "Download the controller state");
     public static final Endpoint<BackupFileQuery, byte[]> READ_BACKUP_FILE = Endpoint.of(
             READ, "/backup/file", Role.BACKUP, BackupFileQuery.class, byte[].class, "Download a page of a model file");
+    public static final Endpoint<RequestStateQuery, RequestState> GET_REQUEST_STATE = Endpoint.of(
+            READ,
+            "/request-state",
+            null,
+            RequestStateQuery.class,
+            RequestState.class,
+            "Check whether a slow request is still running");
 
     private ClusterEndpoints() {}
 }

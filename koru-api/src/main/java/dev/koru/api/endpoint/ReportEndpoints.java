@@ -41,6 +41,13 @@ public final class ReportEndpoints {
             IncidentBatch.class,
             IncidentSummary.class,
             "Post incidents that robots do not report");
+    public static final Endpoint<IncidentBatch, IncidentSummary> PREVIEW_INCIDENTS = Endpoint.of(
+            SLOW_ACTION,
+            "/incidents/preview",
+            OPERATOR,
+            IncidentBatch.class,
+            IncidentSummary.class,
+            "Check incidents without counting them");
 
     public static final Endpoint<SplitRequest, SplitRequest> SPLIT_PARTITIONS = Endpoint.of(
             SLOW_ACTION,

@@ -17,6 +17,9 @@ public interface ReportApi {
     /** Counts each incident whose idempotency key is new. After a failure, repeat the whole call. */
     CompletableFuture<IncidentSummary> postIncidents(MutationContext context, IncidentBatch batch);
 
+    /** Makes the checks of {@link #postIncidents} and returns what it would count, without any effect. */
+    CompletableFuture<IncidentSummary> previewIncidents(MutationContext context, IncidentBatch batch);
+
     /** Completes once every partition serves its sites. */
     CompletableFuture<SplitRequest> splitPartitions(MutationContext context, SplitRequest request);
 

@@ -55,19 +55,19 @@ public final class TokenCommand {
             Validation.requireRange("--valid-days", validDays, 1, 3650);
             TokenInfo created = secretFile.registerSecret(
                     connection,
-                    secret -> client.call(
-                            AccessEndpoints.CREATE_TOKEN,
-                            new TokenRequest(
-                                    name,
-                                    role,
-                                    TokenSecrets.computeDigest(secret),
-                                    validDays == null
-                                            ? null
-                                            : secretFile
-                                                    .readCreationTime()
-                                                    .truncatedTo(ChronoUnit.SECONDS)
-                                                    .plus(validDays, ChronoUnit.DAYS),
-                                    selector.findSelector().orElse(null))));
+                    client,
+                    AccessEndpoints.CREATE_TOKEN,
+                    secret -> new TokenRequest(
+                            name,
+                            role,
+                            TokenSecrets.computeDigest(secret),
+                            validDays == null
+                                    ? null
+                                    : secretFile
+                                            .readCreationTime()
+                                            .truncatedTo(ChronoUnit.SECONDS)
+                                            .plus(validDays, ChronoUnit.DAYS),
+                            selector.findSelector().orElse(null)));
             output.printResult(
                     created, token -> "Created token " + token.name() + "; its secret is in " + secretFile.getFile());
         }

@@ -1,13 +1,12 @@
 package dev.koru.cli.common;
 
+import dev.koru.agent.command.ProfileOptions;
 import dev.koru.api.client.ConnectionSettings;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.client.LearnedEndpoints;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,30 +16,8 @@ public final class ConnectionOptions {
     @Mixin
     ClusterDirectoryOption clusterDirectory;
 
-    @Option(
-            names = "--endpoint",
-            paramLabel = "URL",
-            split = ",",
-            defaultValue = "${env:KORU_ENDPOINTS}",
-            description = "Controller URL, https://HOST:PORT (or KORU_ENDPOINTS).")
-    @Nullable
-    List<URI> endpoints;
-
-    @Option(
-            names = "--ca-certificate",
-            paramLabel = "FILE",
-            defaultValue = "${env:KORU_CA_CERTIFICATE}",
-            description = "The cluster's node CA certificate (or KORU_CA_CERTIFICATE).")
-    @Nullable
-    Path caCertificateFile;
-
-    @Option(
-            names = "--token-file",
-            paramLabel = "FILE",
-            defaultValue = "${env:KORU_TOKEN_FILE}",
-            description = "File with the API token (or KORU_TOKEN_FILE, or the token itself in KORU_TOKEN).")
-    @Nullable
-    Path tokenFile;
+    @Mixin
+    ProfileOptions profile;
 
     @Option(
             names = "--idempotency-key",
@@ -57,11 +34,10 @@ public final class ConnectionOptions {
     int retrySeconds;
 
     public KoruClient connect() throws IOException {
-        ConnectionSettings settings =
-                new ConnectionSettings(getClusterDirectory(), endpoints, caCertificateFile, tokenFile);
+        ConnectionSettings settings = profile.toSettings(getClusterDirectory());
         KoruClient client = KoruClient.connect(settings.readEndpoints(), settings.readTrust(), settings.readToken())
                 .withRetryTimeout(Duration.ofSeconds(retrySeconds));
-        if (endpoints == null) {
+        if (settings.endpoints() == null) {
             client = client.withLearnedEndpoints(
                     new LearnedEndpoints(getClusterDirectory().resolve("learned-endpoints")));
         }

@@ -5,11 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.api.access.TokenSecrets;
+import dev.koru.api.client.KoruClient;
+import dev.koru.api.endpoint.Endpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Function;
 import picocli.CommandLine.Option;
 
@@ -19,20 +23,31 @@ public final class SecretFileOption {
             names = "--secret-file",
             paramLabel = "FILE",
             required = true,
-            description = "File to create for the generated secret. With --idempotency-key, an existing one is used.")
+            description = "File to create for the generated secret. A repetition with --idempotency-key uses it.")
     Path file;
 
     public Path getFile() {
         return file;
     }
 
-    /** Like {@link #registerSecret(ConnectionOptions, String, Function)}, for the secret of a token or webhook. */
-    public <T> T registerSecret(ConnectionOptions connection, Function<String, T> registration) throws IOException {
-        return registerSecret(connection, TokenSecrets.generateSecret(), secret -> {
+    /**
+     * Like {@link #registerSecret(ConnectionOptions, String, Function)}, for the secret of a token or webhook. The secret is
+     * bound to the idempotency key, so that the file of another request is never taken for that of a repetition.
+     */
+    public <Q, R> R registerSecret(
+            ConnectionOptions connection,
+            KoruClient client,
+            Endpoint<Q, R> endpoint,
+            Function<String, Q> requestFactory)
+            throws IOException {
+        String key = Objects.requireNonNullElseGet(
+                connection.idempotencyKey, () -> UUID.randomUUID().toString());
+        KoruClient keyedClient = client.withIdempotencyKey(key);
+        return registerSecret(connection, TokenSecrets.generateSecret(key), secret -> {
             Validation.require(
-                    TokenSecrets.isGeneratedSecret(secret),
-                    file + " already exists, and has no secret from this command");
-            return registration.apply(secret);
+                    TokenSecrets.isGeneratedSecret(secret, key),
+                    file + " already exists, and was not created with the idempotency key " + Validation.quote(key));
+            return keyedClient.call(endpoint, requestFactory.apply(secret));
         });
     }
 

@@ -1,6 +1,7 @@
 package dev.koru.cli.report;
 
 import dev.koru.api.ApiException;
+import dev.koru.api.ErrorCode;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.csv.IncidentCsv;
 import dev.koru.api.endpoint.ReportEndpoints;
@@ -29,12 +30,11 @@ final class PostIncidentsCommand extends ApiCommand {
         try (InputStream input = Files.newInputStream(file)) {
             incidents = IncidentCsv.read(input);
         }
+        checkLaterBatches(client, incidents);
         IncidentSummary total = IncidentSummary.EMPTY;
         for (int offset = 0; offset < incidents.size(); offset += IncidentBatch.MAX_INCIDENT_COUNT) {
-            List<Incident> batch =
-                    incidents.subList(offset, Math.min(incidents.size(), offset + IncidentBatch.MAX_INCIDENT_COUNT));
             try {
-                total = total.addSummary(client.call(ReportEndpoints.POST_INCIDENTS, new IncidentBatch(batch)));
+                total = total.addSummary(client.call(ReportEndpoints.POST_INCIDENTS, selectBatch(incidents, offset)));
             } catch (ApiException e) {
                 throw total.countedCount() == 0
                         ? e
@@ -47,5 +47,26 @@ final class PostIncidentsCommand extends ApiCommand {
                 total,
                 summary -> "Counted %d incidents; %d had been counted before"
                         .formatted(summary.countedCount(), summary.duplicateCount()));
+    }
+
+    /** An invalid row must refuse the file before any batch counts. The first batch is checked when it is posted. */
+    private static void checkLaterBatches(KoruClient client, List<Incident> incidents) {
+        try {
+            for (int offset = IncidentBatch.MAX_INCIDENT_COUNT;
+                    offset < incidents.size();
+                    offset += IncidentBatch.MAX_INCIDENT_COUNT) {
+                client.call(ReportEndpoints.PREVIEW_INCIDENTS, selectBatch(incidents, offset));
+            }
+        } catch (ApiException e) {
+            // Only a server of an earlier release, which lacks the endpoint, answers not_found.
+            if (e.code() != ErrorCode.NOT_FOUND) {
+                throw e;
+            }
+        }
+    }
+
+    private static IncidentBatch selectBatch(List<Incident> incidents, int offset) {
+        return new IncidentBatch(
+                incidents.subList(offset, Math.min(incidents.size(), offset + IncidentBatch.MAX_INCIDENT_COUNT)));
     }
 }

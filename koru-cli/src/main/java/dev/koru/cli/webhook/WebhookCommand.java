@@ -53,8 +53,9 @@ public final class WebhookCommand {
         protected void execute(KoruClient client) throws IOException {
             WebhookInfo created = secretFile.registerSecret(
                     connection,
-                    secret -> client.call(
-                            WebhookEndpoints.CREATE_WEBHOOK, new WebhookSpec(name, url, secret, format, events)));
+                    client,
+                    WebhookEndpoints.CREATE_WEBHOOK,
+                    secret -> new WebhookSpec(name, url, secret, format, events));
             output.printResult(
                     created,
                     webhook ->

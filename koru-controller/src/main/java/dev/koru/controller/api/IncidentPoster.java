@@ -41,11 +41,33 @@ record IncidentPoster(RequestExecutor requests, PartitionCaller partitions, Cont
     private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(5);
     private static final Duration MAX_AGE = Duration.ofDays(30);
 
+    CompletableFuture<IncidentSummary> postIncidents(String actor, List<Incident> incidents) {
+        return selectUncounted(actor, incidents)
+                .thenCompose(uncounted -> saveAuditRecord(actor, uncounted)
+                        .thenCompose(saved -> sendIncidents(uncounted))
+                        .thenApply(summaries -> summaries.stream()
+                                .reduce(
+                                        new IncidentSummary(0, incidents.size() - uncounted.size()),
+                                        IncidentSummary::addSummary)));
+    }
+
+    CompletableFuture<IncidentSummary> previewIncidents(String actor, List<Incident> incidents) {
+        return selectUncounted(actor, incidents).thenApply(uncounted -> {
+            int newCount = (int) uncounted.stream()
+                    .map(IncidentPosting.Incident::getKeyHash)
+                    .distinct()
+                    .count();
+            return new IncidentSummary(newCount, incidents.size() - newCount);
+        });
+    }
+
     /**
-     * A robot that has moved left its keys and its timeline behind, so all partitions are asked first. A former one answers
+     * Validates all of {@code incidents}, without any effect.
+     *
+     * <p>A robot that has moved left its keys and its timeline behind, so all partitions are asked first. A former one answers
      * after it has applied the move, and from then on accepts only incidents that name a former cohort.
      */
-    CompletableFuture<IncidentSummary> postIncidents(String actor, List<Incident> incidents) {
+    private CompletableFuture<List<IncidentPosting.Incident>> selectUncounted(String actor, List<Incident> incidents) {
         Map<String, Integer> cohortIds = findCohortIds(
                 state.getInventory().getTable(),
                 incidents.stream().map(Incident::robotId).collect(Collectors.toSet()));
@@ -58,7 +80,7 @@ record IncidentPoster(RequestExecutor requests, PartitionCaller partitions, Cont
                         IngestRequest.newBuilder()
                                 .setIncidentKeyQuery(
                                         IncidentKeyQuery.newBuilder().addAllIncidents(converted)))
-                .thenCompose(responses -> {
+                .thenApply(responses -> {
                     List<IncidentPosting.Incident> uncounted = new ArrayList<>();
                     BitSet affectedCohortIds = new BitSet();
                     for (int index = 0; index < converted.size(); index++) {
@@ -76,12 +98,7 @@ record IncidentPoster(RequestExecutor requests, PartitionCaller partitions, Cont
                     }
                     // Incidents can roll a model back.
                     Policies.checkScope(state, actor, affectedCohortIds);
-                    return saveAuditRecord(actor, uncounted)
-                            .thenCompose(saved -> sendIncidents(uncounted))
-                            .thenApply(summaries -> summaries.stream()
-                                    .reduce(
-                                            new IncidentSummary(0, converted.size() - uncounted.size()),
-                                            IncidentSummary::addSummary));
+                    return uncounted;
                 });
     }
 

@@ -101,6 +101,13 @@ public final class ReportService implements ReportApi {
     }
 
     @Override
+    public CompletableFuture<IncidentSummary> previewIncidents(MutationContext context, IncidentBatch batch) {
+        return requests.readState()
+                .thenCompose(state -> new IncidentPoster(requests, partitions, state)
+                        .previewIncidents(context.actor(), batch.incidents()));
+    }
+
+    @Override
     public CompletableFuture<HistorySummary> importHistory(MutationContext context, List<HistoryRow> rows) {
         Command.Builder auditCommand =
                 requests.createCommand(context, "history.import", "history", rows.size() + " rows");

@@ -3,15 +3,12 @@ package dev.koru.gate.rollout;
 import dev.koru.gate.count.CohortCounts;
 import dev.koru.gate.count.ModelCounts;
 import dev.koru.gate.design.Layout;
-import dev.koru.gate.experiment.SortedArrays;
 import dev.koru.protocol.wire.Evidence;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.IntToDoubleFunction;
-import java.util.function.LongToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -21,21 +18,9 @@ import java.util.stream.LongStream;
  */
 final class IncidentTimeline {
     private static final int POINT_COUNT = 30;
-    private static final double ONSET_SEARCH_GROWTH = 1.1;
-    private static final int FINE_STEP_COUNT = 200;
 
-    /** A rise with a smaller log likelihood ratio has no onset worth naming. */
-    private static final double MIN_ONSET_STRENGTH = 5;
-
-    /** The debounce distorts only large rises. A smaller one before the onset is more likely an error of the baseline. */
-    private static final double MIN_RAMP_RATIO = 3;
-
-    /** A candidate that begins just before the {@code eventCount}-th newest event of the searched interval. */
-    private record Rise(int eventCount, long startMillis, double observedCount, double expectedCount) {
-        double computeStrength() {
-            return Alarm.computeStrength(observedCount, expectedCount);
-        }
-    }
+    /** How much of an overflowed log must precede an onset. */
+    private static final long MIN_LEAD_MILLIS = 30_000;
 
     private final RolloutContext context;
     private final Layout layout;
@@ -44,12 +29,10 @@ final class IncidentTimeline {
     private final int metric;
     private final BitSet members = new BitSet();
     private final long startMillis;
-    private final LongToDoubleFunction canaryExpectedSince;
-    private final LongToDoubleFunction controlExpectedSince;
 
-    // The times of the counted events, newest first.
-    private final long[] canaryMillis;
-    private final long[] controlMillis;
+    // The counted events.
+    private final EventSeries canary;
+    private final EventSeries control;
 
     IncidentTimeline(RolloutContext context, int scope, int controlScope, int metric) {
         this.context = context;
@@ -60,8 +43,6 @@ final class IncidentTimeline {
         startMillis = Math.max(
                 context.stage.getRecord().getRolloutStartMillis(), context.eventLog.getCompleteSinceMillis(metric));
         IntToDoubleFunction rates = cohort -> context.baselines.getRate(metric, cohort);
-        canaryExpectedSince = context.workLog.sumWeighted(layout.getMembers(scope), rates, true);
-        controlExpectedSince = context.workLog.sumWeighted(layout.getMembers(controlScope), rates, false);
         LongStream.Builder canaryTimes = LongStream.builder();
         LongStream.Builder controlTimes = LongStream.builder();
         Arrays.stream(layout.getMembers(controlScope)).forEach(members::set);
@@ -71,27 +52,24 @@ final class IncidentTimeline {
                 (onCandidate ? canaryTimes : controlTimes).add(timeMillis);
             }
         });
-        canaryMillis = canaryTimes.build().toArray();
-        controlMillis = controlTimes.build().toArray();
+        canary = new EventSeries(
+                canaryTimes.build().toArray(),
+                context.workLog.sumWeighted(layout.getMembers(scope), rates, true),
+                context.getTimeMillis());
+        control = new EventSeries(
+                controlTimes.build().toArray(),
+                context.workLog.sumWeighted(layout.getMembers(controlScope), rates, false),
+                context.getTimeMillis());
     }
 
     void addDetails(Evidence.Builder evidence) {
-        long endMillis = context.getTimeMillis() + 1;
-        Optional<Rise> rise = findRise(endMillis, 0);
-        long onsetMillis = startMillis;
-        if (rise.isPresent()) {
-            // The counted events of a large rise are a ramp, whose most likely step is late.
-            while (rise.isPresent()) {
-                onsetMillis = rise.get().startMillis();
-                // Controls with few events by chance must not make an interval before the onset look like a rise.
-                rise = findRise(onsetMillis, 1)
-                        .filter(earlier -> earlier.observedCount() >= MIN_RAMP_RATIO * earlier.expectedCount());
-            }
-            evidence.setOnsetMillis(onsetMillis)
-                    .setRatioSinceOnset(countSince(canaryMillis, onsetMillis)
-                            / (canaryExpectedSince.applyAsDouble(onsetMillis)
-                                    * computeControlLevel(onsetMillis, endMillis)));
-        }
+        OnsetSearch search = new OnsetSearch(canary, control, startMillis);
+        search.findOnset()
+                .ifPresentOrElse(
+                        timeMillis ->
+                                evidence.setOnsetMillis(timeMillis).setRatioSinceOnset(search.computeRatio(timeMillis)),
+                        () -> findFloodOnset().ifPresent(evidence::setOnsetMillis));
+        long onsetMillis = evidence.hasOnsetMillis() ? evidence.getOnsetMillis() : startMillis;
         addWorstScopes(evidence, onsetMillis);
         addSeries(
                 evidence,
@@ -100,57 +78,35 @@ final class IncidentTimeline {
                         onsetMillis - 2 * (context.getTimeMillis() - onsetMillis)));
     }
 
-    /** Returns the most likely rise that lasts until {@code endMillis}. */
-    private Optional<Rise> findRise(long endMillis, double minControlLevel) {
-        int maxCount = canaryMillis.length - countSince(canaryMillis, endMillis);
-        IntStream coarseCounts =
-                IntStream.iterate(maxCount, count -> count > 0, count -> (int) (count / ONSET_SEARCH_GROWTH));
-        LongToDoubleFunction controlLevelSince =
-                fromMillis -> Math.max(minControlLevel, computeControlLevel(fromMillis, endMillis));
-        return selectStrongest(coarseCounts, endMillis, controlLevelSince)
-                .flatMap(coarse -> {
-                    // The noise of a level for each candidate would outweigh the few events between close ones.
-                    double controlLevel = controlLevelSince.applyAsDouble(coarse.startMillis());
-                    return selectStrongest(
-                            streamNeighbors(coarse.eventCount(), maxCount), endMillis, fromMillis -> controlLevel);
-                })
-                .filter(rise -> rise.computeStrength() > MIN_ONSET_STRENGTH);
-    }
-
-    private Optional<Rise> selectStrongest(
-            IntStream eventCounts, long endMillis, LongToDoubleFunction controlLevelSince) {
-        int laterCount = countSince(canaryMillis, endMillis);
-        return eventCounts
-                .mapToObj(count -> {
-                    // A summary covers the second before it arrives.
-                    long fromMillis = Math.max(startMillis, canaryMillis[laterCount + count - 1] - 1000);
-                    return new Rise(
-                            count,
-                            fromMillis,
-                            countSince(canaryMillis, fromMillis) - laterCount,
-                            sumBetween(canaryExpectedSince, fromMillis, endMillis)
-                                    * controlLevelSince.applyAsDouble(fromMillis));
-                })
-                .max(Comparator.comparingDouble(Rise::computeStrength));
-    }
-
-    /** Returns the event counts up to one step of the coarse search away from {@code count}. */
-    private static IntStream streamNeighbors(int count, int maxCount) {
-        int stepSize = (int) Math.ceil(count * (ONSET_SEARCH_GROWTH - 1) / FINE_STEP_COUNT);
-        return IntStream.rangeClosed(-FINE_STEP_COUNT, FINE_STEP_COUNT)
-                .map(step -> count + step * stepSize)
-                .filter(neighbor -> neighbor > 0 && neighbor <= maxCount);
-    }
-
-    private double computeControlLevel(long fromMillis, long toMillis) {
-        return EvidenceBuilder.computeControlLevel(
-                countSince(controlMillis, fromMillis) - countSince(controlMillis, toMillis),
-                sumBetween(controlExpectedSince, fromMillis, toMillis));
-    }
-
-    private double sumBetween(LongToDoubleFunction sumSince, long fromMillis, long toMillis) {
-        return sumSince.applyAsDouble(fromMillis)
-                - (toMillis > context.getTimeMillis() ? 0 : sumSince.applyAsDouble(toMillis));
+    /**
+     * Finds the onset of a flood, which the debounce can drop so completely that the counted events do not rise. Each entry of
+     * the raw log counts once, so a robot adds only about one event per summary.
+     */
+    private OptionalLong findFloodOnset() {
+        long firstMillis = Math.max(startMillis, context.rawEventLog.getCompleteSinceMillis(metric));
+        LongStream.Builder canaryTimes = LongStream.builder();
+        LongStream.Builder controlTimes = LongStream.builder();
+        context.rawEventLog.visitEvents(metric, firstMillis, (timeMillis, cohort, onCandidate, eventCount) -> {
+            if (isInArm(cohort, onCandidate)) {
+                (onCandidate ? canaryTimes : controlTimes).add(timeMillis);
+            }
+        });
+        double factor = estimateRawEventsPerCounted();
+        OptionalLong onsetMillis = new OnsetSearch(
+                        new EventSeries(
+                                canaryTimes.build().toArray(),
+                                fromMillis -> factor * canary.expectedSince().applyAsDouble(fromMillis),
+                                canary.nowMillis()),
+                        new EventSeries(
+                                controlTimes.build().toArray(),
+                                fromMillis -> factor * control.expectedSince().applyAsDouble(fromMillis),
+                                control.nowMillis()),
+                        firstMillis)
+                .findLargeOnset();
+        // A rise that fills an overflowed log began at an unknown time.
+        boolean isTruncated =
+                firstMillis > startMillis && onsetMillis.orElse(Long.MAX_VALUE) - firstMillis < MIN_LEAD_MILLIS;
+        return isTruncated ? OptionalLong.empty() : onsetMillis;
     }
 
     private void addWorstScopes(Evidence.Builder evidence, long onsetMillis) {
@@ -219,10 +175,10 @@ final class IncidentTimeline {
             Evidence.Point.Builder point = Evidence.Point.newBuilder()
                     .setStartMillis(fromMillis)
                     .setEndMillis(Math.min(toMillis, nowMillis))
-                    .setCanaryEventCount(countSince(canaryMillis, fromMillis) - countSince(canaryMillis, toMillis))
-                    .setControlEventCount(countSince(controlMillis, fromMillis) - countSince(controlMillis, toMillis));
-            double canaryExpected = rawEventsPerCounted * sumBetween(canaryExpectedSince, fromMillis, toMillis);
-            double controlExpected = rawEventsPerCounted * sumBetween(controlExpectedSince, fromMillis, toMillis);
+                    .setCanaryEventCount(canary.countBetween(fromMillis, toMillis))
+                    .setControlEventCount(control.countBetween(fromMillis, toMillis));
+            double canaryExpected = rawEventsPerCounted * canary.sumExpected(fromMillis, toMillis);
+            double controlExpected = rawEventsPerCounted * control.sumExpected(fromMillis, toMillis);
             // Rounding in the work log leaves a little time in an arm that has no robots.
             double minExpected = 1e-4 * (canaryExpected + controlExpected);
             if (canaryExpected > minExpected) {
@@ -253,9 +209,5 @@ final class IncidentTimeline {
 
     private boolean isInArm(int cohort, boolean onCandidate) {
         return members.get(cohort) && (!onCandidate || scope == controlScope || cohort == scope);
-    }
-
-    private static int countSince(long[] newestFirstMillis, long sinceMillis) {
-        return SortedArrays.countLeading(newestFirstMillis.length, index -> newestFirstMillis[index] >= sinceMillis);
     }
 }

@@ -38,6 +38,29 @@ class IncidentTimelineTest {
         assertStep(findTakeoverEvidence(fleet), onsetMillis, 300);
     }
 
+    @ParameterizedTest
+    @CsvSource({"300, 8", "300, 9", "200, 10", "1000, 11"})
+    void keepsTheOnsetOfAFloodThatTheDebounceDrops(int ratio, long seed) {
+        SimulatedFleet fleet = startShadowRollout(seed);
+        long onsetMillis = fleet.nowMillis;
+        fleet.setBehavior(multiplyTakeovers(ratio));
+        for (int minutes = 2; minutes <= 10; minutes += 2) {
+            fleet.runFor(Duration.ofMinutes(2));
+            assertThat(findTakeoverEvidence(fleet).getOnsetMillis())
+                    .as("after %d minutes", minutes)
+                    .isCloseTo(onsetMillis, within(30_000L));
+        }
+    }
+
+    @Test
+    void namesNoOnsetThatTheRawLogHasDropped() {
+        SimulatedFleet fleet = startShadowRollout(12);
+        fleet.setBehavior(multiplyTakeovers(1000));
+        fleet.runFor(Duration.ofMinutes(60));
+
+        assertThat(findTakeoverEvidence(fleet).hasOnsetMillis()).isFalse();
+    }
+
     private static void assertStep(Evidence evidence, long onsetMillis, int ratio) {
         List<Evidence.Point> harmedPoints = evidence.getSeriesList().stream()
                 .filter(point -> point.getStartMillis() >= onsetMillis)

@@ -2,6 +2,7 @@ package dev.koru.http.route;
 
 import dev.koru.api.ControllerApi;
 import dev.koru.api.client.HttpsTransport;
+import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.endpoint.Endpoint;
 import dev.koru.api.json.Json;
 import dev.koru.http.openapi.OpenApiDocument;
@@ -21,8 +22,12 @@ public final class ApiRoutes {
             WebhookDispatcher webhooks,
             HttpsTransport leaderTransport,
             MeterRegistry registry) {
-        EndpointRouter router =
-                new EndpointRouter(routes, new Authorizer(controller.access()), leaderTransport, registry);
+        RunningRequests runningRequests = new RunningRequests();
+        EndpointRouter router = new EndpointRouter(
+                routes, new Authorizer(controller.access()), leaderTransport, registry, runningRequests);
+        router.bind(
+                ClusterEndpoints.GET_REQUEST_STATE,
+                call -> runningRequests.fetchState(call.request().idempotencyKey(), controller.cluster()));
         UploadHandlers uploads = new UploadHandlers(controller);
         FleetRoutes.bindEndpoints(router, controller.fleet(), uploads);
         ModelRoutes.bindEndpoints(router, controller.models(), uploads);

@@ -24,6 +24,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
@@ -36,6 +37,7 @@ final class EndpointRouter {
     private final Authorizer authorizer;
     private final HttpsTransport leaderTransport;
     private final MeterRegistry registry;
+    private final RunningRequests runningRequests;
     private final Semaphore slowRequestPermits = new Semaphore(MAX_SLOW_REQUEST_COUNT);
     private final ExportThrottle exportThrottle = new ExportThrottle();
     private final List<Endpoint<?, ?>> endpoints = new ArrayList<>();
@@ -46,13 +48,22 @@ final class EndpointRouter {
         CompletableFuture<R> handle(ApiCall<Q> call) throws IOException;
     }
 
-    EndpointRouter(RoutesConfig routes, Authorizer authorizer, HttpsTransport leaderTransport, MeterRegistry registry) {
+    EndpointRouter(
+            RoutesConfig routes,
+            Authorizer authorizer,
+            HttpsTransport leaderTransport,
+            MeterRegistry registry,
+            RunningRequests runningRequests) {
         this.routes = routes;
         this.authorizer = authorizer;
         this.leaderTransport = leaderTransport;
         this.registry = registry;
+        this.runningRequests = runningRequests;
         // A dashboard fails over to other controllers. Any origin is safe, because no request carries a cookie.
-        routes.before("/v1/*", context -> context.header("Access-Control-Allow-Origin", "*"));
+        routes.before(
+                "/v1/*",
+                context -> context.header("Access-Control-Allow-Origin", "*")
+                        .header("Access-Control-Expose-Headers", ApiHeaders.PROVISIONAL_REFUSAL));
         routes.options(
                 "/v1/*",
                 context -> context.header(
@@ -67,6 +78,9 @@ final class EndpointRouter {
         routes.addHttpHandler(HandlerType.findOrCreate(method), endpoint.path(), context -> {
             Timer.Sample sample = Timer.start(registry);
             String outcome = Json.formatEnum(ErrorCode.INTERNAL);
+            Optional<String> slowRequestKey = Optional.ofNullable(context.header(ApiHeaders.IDEMPOTENCY_KEY))
+                    .filter(key -> endpoint.kind().isSlow());
+            slowRequestKey.ifPresent(runningRequests::addRequest);
             try {
                 writeResponse(
                         context.contentType(endpoint.getResponseContentType()),
@@ -76,6 +90,7 @@ final class EndpointRouter {
                 outcome = Json.formatEnum(e.code());
                 throw e;
             } finally {
+                slowRequestKey.ifPresent(runningRequests::removeRequest);
                 sample.stop(registry.timer(
                         "koru.api.requests", "method", method, "path", endpoint.path(), "outcome", outcome));
             }

@@ -12,6 +12,8 @@ final class ReportRoutes {
         router.bind(ReportEndpoints.SUM_REPORTS, call -> reports.sumReports(call.request()));
 
         router.bind(ReportEndpoints.POST_INCIDENTS, call -> reports.postIncidents(call.context(), call.request()));
+        router.bind(
+                ReportEndpoints.PREVIEW_INCIDENTS, call -> reports.previewIncidents(call.context(), call.request()));
         router.bind(ReportEndpoints.SPLIT_PARTITIONS, call -> reports.splitPartitions(call.context(), call.request()));
         router.bind(ReportEndpoints.GET_TOTALS, call -> reports.getTotals(call.request()));
         router.bind(ReportEndpoints.IMPORT_HISTORY, uploads::importHistory);

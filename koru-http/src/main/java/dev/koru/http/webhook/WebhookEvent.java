@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The body of a delivery in the JSON format.
  *
  * @param id identical in every delivery of one decision, from any controller, so that receivers can deduplicate
- * @param url the dashboard page of the rollout
+ * @param url the dashboard page of the rollout, or of the fleet for a recall that ends no rollout
  * @param decision absent in a test event
  */
 record WebhookEvent(
@@ -27,13 +27,14 @@ record WebhookEvent(
 
     static WebhookEvent of(WebhookSource source, WebhookBatch.Notification notification) {
         Decision decision = notification.decision();
+        String route = decision.rollout().isEmpty() ? "/#/fleet" : "/#" + decision.rollout();
         return new WebhookEvent(
                 VERSION,
                 source.clusterId() + "/" + decision.stamp().generation() + "/" + decision.sequence(),
                 source.clusterId(),
                 notification.events(),
                 notification.summary(),
-                source.dashboardUrl() == null ? null : source.dashboardUrl().resolve("/#" + decision.rollout()),
+                source.dashboardUrl() == null ? null : source.dashboardUrl().resolve(route),
                 decision);
     }
 

@@ -150,6 +150,34 @@ class WebhookDispatcherTest {
                 .isEqualTo("false");
     }
 
+    @ParameterizedTest
+    @CsvSource({"picker, https://koru/#picker", "'', https://koru/#/fleet"})
+    void linksToTheRolloutOrElseTheFleet(String rollout, URI expectedUrl) {
+        Decision recall = new Decision(
+                1,
+                new Stamp(1, 1, 1),
+                Instant.EPOCH,
+                DecisionKind.RECALL,
+                "admin",
+                null,
+                "",
+                rollout,
+                0,
+                0,
+                "digest",
+                List.of(),
+                "",
+                List.of(),
+                "model",
+                List.of());
+
+        WebhookEvent event = WebhookEvent.of(
+                new WebhookSource("cluster", URI.create("https://koru")),
+                new WebhookBatch.Notification(List.of("recall"), "summary", recall));
+
+        assertThat(event.url()).isEqualTo(expectedUrl);
+    }
+
     @Test
     void sendsThroughTheProxyOfTheEnvironment() throws Exception {
         WebhookSender sender = new WebhookSender(new ProxySettings(
