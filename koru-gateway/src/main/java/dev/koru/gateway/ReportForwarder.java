@@ -186,6 +186,16 @@ final class ReportForwarder {
                 .build();
     }
 
+    /** A signal covers no time and no report, so it does not show that the control process reports. */
+    private static boolean coversReports(ReportFrame frame) {
+        for (int index = 0; index < frame.getSummariesCount(); index++) {
+            if (frame.getSummaries(index).getIntervalMillis() > 0 || frame.getSummaries(index).getReportCount() > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Ignores the model, so that the events of canaries and controls reach the gate equally fast. */
     private static boolean hasIncident(Summary summary) {
         return summary.getTakeoverCount() > 0
@@ -262,7 +272,7 @@ final class ReportForwarder {
                     summaryStorageTimesMillis.addFirst(nowMillis);
                 }
                 acknowledgementPending = true;
-                if (gateReachable) {
+                if (gateReachable && coversReports(frame)) {
                     lease.recordDelivery(frame.getLeaseNonce(), ticket, getArrivalMillis(), shard.getConfirmedRound());
                 }
             }

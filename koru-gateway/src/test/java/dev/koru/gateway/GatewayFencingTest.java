@@ -1,5 +1,7 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.wire.Summary;
+import dev.koru.protocol.wire.ReportFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.protocol.wire.Acknowledgement;
@@ -68,6 +70,18 @@ class GatewayFencingTest {
 
     @Test
     void refusesACandidateToARobotWhoseSummariesDoNotReachTheGate() {
+        robot.requestGrant();
+
+        assertThat(robot.getRefusalReasons()).containsExactly(GrantRefusal.Reason.REASON_NOT_MONITORED);
+    }
+
+    @Test
+    void refusesACandidateToARobotThatSendsOnlyASignal() {
+        robot.sendFrame(ReportFrame.newBuilder()
+                .setLeaseNonce(1)
+                .addSummaries(Summary.newBuilder().setSequence(1).setStopped(true)));
+        fixture.runForMillis(1000);
+
         robot.requestGrant();
 
         assertThat(robot.getRefusalReasons()).containsExactly(GrantRefusal.Reason.REASON_NOT_MONITORED);

@@ -26,6 +26,12 @@ import java.util.stream.IntStream;
  */
 public final class FrameSender {
     private static final int MAX_QUEUED_SUMMARIES = 128;
+    /**
+     * The oldest summaries that a connection left unacknowledged do not expire. The cluster may have stored their reports in
+     * time, and then does not score those.
+     */
+    private static final int MAX_RETAINED_SUMMARIES = 16;
+
     private static final int MAX_SUMMARY_BYTES_PER_FRAME = 8192;
     /** A heartbeat is due this long after a summary, so a reporting robot sends no empty frames. */
     private static final int HEARTBEAT_MARGIN_MILLIS = 250;
@@ -117,11 +123,12 @@ public final class FrameSender {
     public void onConnected() {
         connected = true;
         frameRequired = true;
+        int retainedCount = Math.min(sentSummaryCount, MAX_RETAINED_SUMMARIES);
         sentSummaryCount = 0;
         statusSent = false;
         long nowMillis = eventLoop.getTimeMillis();
         encoder = new FrameEncoder(nowMillis);
-        summaries.removeIf(
+        summaries.subList(retainedCount, summaries.size()).removeIf(
                 queued -> !queued.isSignal() && queued.getAgeMillis(nowMillis) > RobotLimits.SUMMARY_EXPIRY_MILLIS);
         spool.restartSending();
         // Only an outage delays the backlog, or an unstable connection would postpone it repeatedly.

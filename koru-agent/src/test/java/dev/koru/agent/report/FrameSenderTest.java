@@ -45,6 +45,27 @@ class FrameSenderTest {
                 .isEqualTo(LongStream.rangeClosed(16, 30).boxed().toList());
     }
 
+    /** The gateway may have stored their reports, which the cluster then never scores. */
+    @Test
+    void reconnectionRepeatsExpiredSummariesThatAGatewayLeftUnacknowledged() {
+        sender.onConnected();
+        for (int second = 0; second < 40; second++) {
+            sender.addSummary(Summary.newBuilder(), eventLoop.getTimeMillis());
+            sender.flush();
+            simulation.runFor(Duration.ofSeconds(1));
+            if (second == 1) {
+                sender.onDisconnected();
+            }
+        }
+        messages.clear();
+
+        sender.onConnected();
+
+        assertThat(messages.get(0).getFrame().getSummariesList())
+                .extracting(Summary::getSequence)
+                .startsWith(1L, 2L, 26L);
+    }
+
     @Test
     void onlyAnOutageDelaysTheBacklogAgain() {
         ReportCollector collector = new ReportCollector(eventLoop, simulation.getRandom(), 1, spool, sender);

@@ -1,5 +1,8 @@
 package dev.koru.ingest.state;
 
+import org.opentest4j.MultipleFailuresError;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.gate.count.CohortCounts;
@@ -147,6 +150,17 @@ class BacklogScorerTest {
         assertThat(replica.countScoredEvents()).isZero();
         replica.applyReports(createBlock(600, List.of(createReport(1, 0)), 12_000));
         assertThat(replica.countScoredEvents()).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void scoresTimelyReportWhoseSummaryNeverArrives() {
+        partition.applyReports(createBlock(1, List.of(new HealthReport(1000, true, 1, 0, 0, 0, 0)), 0));
+        partition.clockMillis += 20_000;
+        partition.applySummaries(1, createSummary(2, List.of(createReport(0, 0))));
+
+        long eventCount = countEvents(BuiltInMetrics.STUCK);
+        assertAll(() -> assertThat(eventCount).isEqualTo(1));
     }
 
     @Test
