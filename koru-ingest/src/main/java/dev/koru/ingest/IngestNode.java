@@ -156,15 +156,17 @@ public final class IngestNode {
     }
 
     private NodeHeartbeat createHeartbeat() {
+        NodeHeartbeat.Builder heartbeat = NodeHeartbeat.newBuilder()
+                .setHasUnarchivedReplica(hosts.values().stream().anyMatch(PartitionHost::isDepartedAndUnarchived));
         int storedCount = 0;
         for (Map.Entry<Integer, PartitionHost> host : hosts.entrySet()) {
             Optional<Boolean> hasData = host.getValue().findDataPresence();
             if (hasData.isEmpty()) {
-                return NodeHeartbeat.getDefaultInstance();
+                return heartbeat.build();
             }
             storedCount = hasData.get() ? host.getKey() + 1 : storedCount;
         }
-        return NodeHeartbeat.newBuilder().setStoredPartitionCount(storedCount).build();
+        return heartbeat.setStoredPartitionCount(storedCount).build();
     }
 
     private void addHost(int partitionId) {

@@ -1,5 +1,6 @@
 package dev.koru.controller.api;
 
+import java.util.Map;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.cluster.NodeContext;
 import dev.koru.cluster.SitePartitions;
@@ -48,6 +49,7 @@ record ClusterDescriber(
                 > knownTopology.getPartitionsCount()) {
             warnings.add(StoredPartitions.describeDetached(knownTopology));
         }
+        addArchiveWarnings(warnings);
         addBaselineWarning(warnings);
         missingCopies
                 .modelNamesByNode()
@@ -154,6 +156,17 @@ record ClusterDescriber(
                     "The voting controllers are changing from %s to %s. Start added nodes, and keep removed ones running until it is done."
                             .formatted(local.log().getVoterNames(), desired));
         }
+    }
+
+    /** Only the node itself has its expired segments. The warnings of a listed node cover its archive. */
+    private void addArchiveWarnings(List<String> warnings) {
+        local.heartbeats().entrySet().stream()
+                .filter(entry -> entry.getValue().getHasUnarchivedReplica())
+                .map(Map.Entry::getKey)
+                .filter(name -> topology.getNodesList().stream()
+                        .noneMatch(listed -> listed.getName().equals(name)))
+                .forEach(name -> warnings.add("Removed node " + name
+                        + " has report segments that are not archived yet. Keep it running. If this lasts, check its archive_directory."));
     }
 
     private void addGenerationWarning(List<String> warnings) {

@@ -28,6 +28,7 @@ public final class PartitionHost {
     private final EventLoop eventLoop;
     private volatile @Nullable PartitionReplica replica;
     private volatile Optional<Boolean> dataPresence = Optional.empty();
+    private volatile boolean departedAndUnarchived;
     private boolean changingFiles;
 
     private PartitionHost(NodeServices services, int partitionId, EventLoop eventLoop) {
@@ -70,6 +71,11 @@ public final class PartitionHost {
     /** Returns whether the replica has data, or empty until that is known. Any thread may call it. */
     public Optional<Boolean> findDataPresence() {
         return dataPresence;
+    }
+
+    /** Returns true if the replica is not assigned to this node, and has segments that await archiving. Any thread may call it. */
+    public boolean isDepartedAndUnarchived() {
+        return departedAndUnarchived;
     }
 
     EventLoop getEventLoop() {
@@ -126,6 +132,7 @@ public final class PartitionHost {
     private void runTick() {
         PartitionReplica current = replica;
         dataPresence = current == null ? Optional.of(false) : current.findDataPresence();
+        departedAndUnarchived = current != null && current.isDepartedAndUnarchived();
         if (current == null) {
             if (!changingFiles && new ReplicaContext(services, partitionId, eventLoop).isAssigned()) {
                 openReplica();

@@ -129,6 +129,10 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
                 && archiver.map(SegmentArchiver::confirmAllArchived).orElse(true);
     }
 
+    boolean isDepartedAndUnarchived() {
+        return archiver.filter(SegmentArchiver::hasPendingSegments).isPresent() && !context.isAssigned();
+    }
+
     void onViewChanged() {
         if (log.isLeader()) {
             splitter.continueSplit();

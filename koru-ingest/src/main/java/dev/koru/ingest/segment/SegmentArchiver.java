@@ -69,6 +69,10 @@ public final class SegmentArchiver {
                 : problem;
     }
 
+    public boolean hasPendingSegments() {
+        return !pendingChecks.isEmpty();
+    }
+
     /** Like {@link #confirmArchived}, for the deletion of the whole replica. */
     public boolean confirmAllArchived() {
         if (!recheckedAll) {

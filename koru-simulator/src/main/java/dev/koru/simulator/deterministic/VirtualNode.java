@@ -1,5 +1,6 @@
 package dev.koru.simulator.deterministic;
 
+import dev.koru.runtime.Disk;
 import dev.koru.api.ApiException;
 import dev.koru.api.ControllerApi;
 import dev.koru.api.ErrorCode;
@@ -44,6 +45,7 @@ final class VirtualNode {
     private final TrustRoots trustRoots;
     private final SimulatedMachine machine;
     private @Nullable Instance process;
+    private IngestOptions ingestOptions = INGEST_OPTIONS;
     private int holdCount;
     private boolean diskFaulty;
 
@@ -105,6 +107,11 @@ final class VirtualNode {
         };
     }
 
+    /** Gives the node an archive from its next start. */
+    void setArchive(Disk archive) {
+        ingestOptions = INGEST_OPTIONS.withArchive(() -> archive);
+    }
+
     /** From now on, a halt that an I/O error causes is expected. */
     void markDiskFaulty() {
         diskFaulty = true;
@@ -144,7 +151,7 @@ final class VirtualNode {
         ControllerApi api = null;
         if (isController()) {
             api = node.startController(SharedCredentials.AUTHORITY.robots());
-            node.startIngest(INGEST_OPTIONS);
+            node.startIngest(ingestOptions);
         }
         node.startGateway(2);
         process = new Instance(environment.createEventLoop("client"), node, api);
