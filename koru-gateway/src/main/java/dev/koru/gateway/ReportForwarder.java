@@ -189,7 +189,8 @@ final class ReportForwarder {
     /** A signal covers no time and no report, so it does not show that the control process reports. */
     private static boolean coversReports(ReportFrame frame) {
         for (int index = 0; index < frame.getSummariesCount(); index++) {
-            if (frame.getSummaries(index).getIntervalMillis() > 0 || frame.getSummaries(index).getReportCount() > 0) {
+            if (frame.getSummaries(index).getIntervalMillis() > 0
+                    || frame.getSummaries(index).getReportCount() > 0) {
                 return true;
             }
         }

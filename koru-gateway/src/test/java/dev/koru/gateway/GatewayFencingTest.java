@@ -1,13 +1,13 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.wire.Summary;
-import dev.koru.protocol.wire.ReportFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.GrantRefusal;
+import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.Robot;
+import dev.koru.protocol.wire.Summary;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

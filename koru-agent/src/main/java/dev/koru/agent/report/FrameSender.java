@@ -128,8 +128,10 @@ public final class FrameSender {
         statusSent = false;
         long nowMillis = eventLoop.getTimeMillis();
         encoder = new FrameEncoder(nowMillis);
-        summaries.subList(retainedCount, summaries.size()).removeIf(
-                queued -> !queued.isSignal() && queued.getAgeMillis(nowMillis) > RobotLimits.SUMMARY_EXPIRY_MILLIS);
+        summaries
+                .subList(retainedCount, summaries.size())
+                .removeIf(queued ->
+                        !queued.isSignal() && queued.getAgeMillis(nowMillis) > RobotLimits.SUMMARY_EXPIRY_MILLIS);
         spool.restartSending();
         // Only an outage delays the backlog, or an unstable connection would postpone it repeatedly.
         if (lastContactMillis < nowMillis - RobotLimits.LATE_AGE_MILLIS) {

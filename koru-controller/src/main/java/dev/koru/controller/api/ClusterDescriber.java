@@ -1,6 +1,5 @@
 package dev.koru.controller.api;
 
-import java.util.Map;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.cluster.NodeContext;
 import dev.koru.cluster.SitePartitions;
@@ -19,6 +18,7 @@ import dev.koru.protocol.wire.ReplicaStatus;
 import dev.koru.protocol.wire.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -165,8 +165,10 @@ record ClusterDescriber(
                 .map(Map.Entry::getKey)
                 .filter(name -> topology.getNodesList().stream()
                         .noneMatch(listed -> listed.getName().equals(name)))
-                .forEach(name -> warnings.add("Removed node " + name
-                        + " has report segments that are not archived yet. Keep it running. If this lasts, check its archive_directory."));
+                .forEach(
+                        name -> warnings.add(
+                                "Removed node " + name
+                                        + " has report segments that are not archived yet. Keep it running. If this lasts, check its archive_directory."));
     }
 
     private void addGenerationWarning(List<String> warnings) {

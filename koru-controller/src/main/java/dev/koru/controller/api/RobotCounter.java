@@ -6,8 +6,11 @@ import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.ObservedModels;
+import dev.koru.protocol.wire.RobotStatusPage;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,7 +27,26 @@ final class RobotCounter {
         models = new ModelNames(state);
         countsByCohort = observed.stream()
                 .flatMap(partition -> partition.getCountsList().stream())
-                .collect(Collectors.groupingBy(ObservedModels.Count::getCohortId));
+                .collect(Collectors.groupingBy(
+                        ObservedModels.Count::getCohortId, HashMap::new, Collectors.toCollection(ArrayList::new)));
+    }
+
+    /** Returns those of {@code cohortIds} that have a robot without a status in their partition. */
+    BitSet selectIncompleteCohorts(BitSet cohortIds) {
+        return Cohorts.toSet(cohortIds.stream()
+                .filter(cohortId -> countsByCohort.getOrDefault(cohortId, List.of()).stream()
+                                .mapToInt(count -> count.getConnectedRobotCount() + count.getOfflineRobotCount())
+                                .sum()
+                        < inventory.getCohortRobotCounts(cohortId)));
+    }
+
+    void addOfflineRobot(RobotStatusPage.Robot robot) {
+        countsByCohort
+                .computeIfAbsent(robot.getCohortId(), absent -> new ArrayList<>())
+                .add(ObservedModels.Count.newBuilder()
+                        .setModelId(robot.getStatus().getRunningModelId())
+                        .setOfflineRobotCount(1)
+                        .build());
     }
 
     List<RobotCounts> countSites() {

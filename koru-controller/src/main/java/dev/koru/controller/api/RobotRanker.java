@@ -16,6 +16,7 @@ import dev.koru.controller.state.Rollouts;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.IngestRequest;
+import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.MetricDefinition;
 import dev.koru.protocol.wire.WorstRobots;
 import dev.koru.protocol.wire.WorstRobotsQuery;
@@ -123,11 +124,18 @@ record RobotRanker(PartitionCaller partitions, ControllerState state, RolloutRec
                 .setStartEpochMillis(rollout.getStartEpochMillis())
                 .setLimit(limit)
                 .build();
-        return queryPartitions(query.toBuilder()
-                        .addAllCohortIds(cohortIds.stream().boxed().toList()))
-                .thenCompose(answer -> sumMovedRobots(query, cohortIds, answer.getMovedRobotsList())
-                        .thenApply(moved ->
-                                selectWorst(Stream.concat(moved.stream(), answer.getRobotsList().stream()), limit)));
+        CompletableFuture<WorstRobots> answers = mayHaveMovedRobots(cohortIds)
+                ? queryPartitions(query.toBuilder().addAllCohortIds(Cohorts.toList(cohortIds)))
+                : partitions
+                        .sendByCohort(
+                                state,
+                                cohortIds,
+                                ids -> IngestRequest.newBuilder()
+                                        .setWorstRobotsQuery(query.toBuilder().addAllCohortIds(ids)))
+                        .thenApply(RobotRanker::mergeAnswers);
+        return answers.thenCompose(answer -> sumMovedRobots(query, cohortIds, answer.getMovedRobotsList())
+                .thenApply(
+                        moved -> selectWorst(Stream.concat(moved.stream(), answer.getRobotsList().stream()), limit)));
     }
 
     /** Returns those of {@code moved} that are or were in {@code cohortIds} during the rollout, with their events in all partitions. */
@@ -170,11 +178,24 @@ record RobotRanker(PartitionCaller partitions, ControllerState state, RolloutRec
     private CompletableFuture<WorstRobots> queryPartitions(WorstRobotsQuery.Builder query) {
         return partitions
                 .sendToAll(state, IngestRequest.newBuilder().setWorstRobotsQuery(query))
-                .thenApply(responses -> {
-                    WorstRobots.Builder all = WorstRobots.newBuilder();
-                    responses.forEach(response -> all.mergeFrom(response.getWorstRobots()));
-                    return all.build();
-                });
+                .thenApply(RobotRanker::mergeAnswers);
+    }
+
+    private static WorstRobots mergeAnswers(List<IngestResponse> responses) {
+        WorstRobots.Builder all = WorstRobots.newBuilder();
+        responses.forEach(response -> all.mergeFrom(response.getWorstRobots()));
+        return all.build();
+    }
+
+    /** Returns whether a robot has entered or left {@code cohortIds}. A restore can have lost the record of that. */
+    private boolean mayHaveMovedRobots(BitSet cohortIds) {
+        FleetTable table = state.getInventory().getTable();
+        return state.getStamp().getGeneration() > 1
+                || state.getInventory().getDeparturesList().stream()
+                        .flatMap(departures -> Stream.concat(
+                                departures.getCohortIdsList().stream(),
+                                departures.getRobotIdsList().stream().map(table::getRobotCohortIds)))
+                        .anyMatch(cohortId -> cohortId != Cohorts.RETIRED && cohortIds.get(cohortId));
     }
 
     /** A robot can be in several rankings, which were not read at the same instant. */

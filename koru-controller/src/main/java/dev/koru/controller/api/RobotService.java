@@ -6,6 +6,7 @@ import dev.koru.api.Validation;
 import dev.koru.api.fleet.Selector;
 import dev.koru.api.robot.LiveRobotPage;
 import dev.koru.api.robot.LiveRobotQuery;
+import dev.koru.api.robot.LiveState;
 import dev.koru.api.robot.RobotApi;
 import dev.koru.api.robot.RobotCounts;
 import dev.koru.api.robot.RobotCountsQuery;
@@ -17,16 +18,20 @@ import dev.koru.controller.gate.PartitionTracker;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.DesiredStates;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.protocol.report.RobotConditions;
 import dev.koru.protocol.wire.IngestRequest;
-import dev.koru.protocol.wire.IngestResponse;
+import dev.koru.protocol.wire.ObservedModels;
 import dev.koru.protocol.wire.RobotStatusPage;
 import dev.koru.protocol.wire.RobotStatusQuery;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,10 +56,19 @@ public final class RobotService implements RobotApi {
                                 ErrorCode.UNAVAILABLE,
                                 "an ingest partition has not reported its robots; see 'koru cluster status'");
                     }
-                    RobotCounter counter = new RobotCounter(state, observed);
-                    return query.site() == null
-                            ? counter.countSites()
-                            : counter.countCohorts(selectCohorts(state, query.site(), null, null));
+                    return countRobots(state, observed, query);
+                })
+                .thenCompose(Function.identity());
+    }
+
+    private CompletableFuture<List<RobotCounts>> countRobots(
+            ControllerState state, List<ObservedModels> observed, RobotCountsQuery query) {
+        BitSet cohortIds = selectCohorts(state, query.site(), null, null);
+        RobotCounter counter = new RobotCounter(state, observed);
+        return FormerStatuses.fetchStatuses(createReader(state), counter.selectIncompleteCohorts(cohortIds))
+                .thenApply(statuses -> {
+                    statuses.values().forEach(counter::addOfflineRobot);
+                    return query.site() == null ? counter.countSites() : counter.countCohorts(cohortIds);
                 });
     }
 
@@ -64,18 +78,12 @@ public final class RobotService implements RobotApi {
             BitSet cohortIds =
                     Cohorts.toSet(selectCohorts(state, query.site(), query.hardwareRevision(), query.task()).stream()
                             .filter(cohortId -> query.cohortId() == null || query.cohortId() == cohortId));
-            return partitions
-                    .sendByCohort(
-                            state,
-                            cohortIds,
-                            ids -> IngestRequest.newBuilder()
-                                    .setRobotStatusQuery(convertQuery(query).addAllCohortIds(ids)))
-                    .thenApply(responses -> mergePages(
-                            state,
-                            responses.stream()
-                                    .map(IngestResponse::getRobotStatusPage)
-                                    .toList(),
-                            query.limit()));
+            RobotStatusReader reader = createReader(state);
+            boolean needsConnection = query.state() == LiveState.CONNECTED || query.state() == LiveState.STUCK;
+            return FormerStatuses.fetchStatuses(reader, needsConnection ? new BitSet() : cohortIds)
+                    .thenCompose(formerStatuses -> reader.queryOwnPartitions(
+                                    cohortIds, convertQuery(query, formerStatuses.size()))
+                            .thenApply(page -> buildPage(state, query, page, formerStatuses)));
         });
     }
 
@@ -118,11 +126,11 @@ public final class RobotService implements RobotApi {
                         Stream.ofNullable(task).toList()));
     }
 
-    /** Requests one robot more than the limit, which becomes the cursor. */
-    private static RobotStatusQuery.Builder convertQuery(LiveRobotQuery query) {
+    /** Requests one robot more than the limit, which becomes the cursor, and {@code spareCount} that may be filtered out. */
+    private static RobotStatusQuery.Builder convertQuery(LiveRobotQuery query, int spareCount) {
         RobotStatusQuery.Builder converted = RobotStatusQuery.newBuilder()
-                .setLimit(query.limit() + 1)
-                .setStartRobotId(query.cursor() == null ? 0 : Integer.parseInt(query.cursor()));
+                .setLimit(Math.min(RobotStatusReader.MAX_PAGE_SIZE, query.limit() + 1 + spareCount))
+                .setStartRobotId(getStartRobotId(query));
         if (query.state() == null) {
             return converted;
         }
@@ -134,17 +142,42 @@ public final class RobotService implements RobotApi {
         };
     }
 
-    private static LiveRobotPage mergePages(ControllerState state, List<RobotStatusPage> pages, int limit) {
-        List<RobotStatusPage.Robot> robots = pages.stream()
-                .flatMap(page -> page.getRobotsList().stream())
-                .sorted(Comparator.comparingInt(RobotStatusPage.Robot::getRobotId))
-                .toList();
+    private RobotStatusReader createReader(ControllerState state) {
+        return new RobotStatusReader(partitions, state, DesiredStates.buildAssignments(state));
+    }
+
+    private static int getStartRobotId(LiveRobotQuery query) {
+        return query.cursor() == null ? 0 : Integer.parseInt(query.cursor());
+    }
+
+    /** The partitions take the robots of {@code formerStatuses} for never connected, although they are offline. */
+    private static LiveRobotPage buildPage(
+            ControllerState state,
+            LiveRobotQuery query,
+            RobotStatusPage page,
+            Map<Integer, RobotStatusPage.Robot> formerStatuses) {
+        NavigableMap<Integer, RobotStatusPage.Robot> rows = new TreeMap<>();
+        page.getRobotsList()
+                .forEach(row -> rows.put(
+                        row.getRobotId(), row.hasStatus() ? row : formerStatuses.getOrDefault(row.getRobotId(), row)));
+        int matchCount = page.getMatchCount();
+        if (query.state() == LiveState.OFFLINE) {
+            formerStatuses.forEach(rows::putIfAbsent);
+            matchCount += formerStatuses.size();
+        } else if (query.state() == LiveState.NEVER_CONNECTED) {
+            rows.keySet().removeAll(formerStatuses.keySet());
+            matchCount = Math.max(rows.size(), matchCount - formerStatuses.size());
+        }
+        List<RobotStatusPage.Robot> robots =
+                List.copyOf(rows.tailMap(getStartRobotId(query)).values());
         return new LiveRobotPage(
                 robots.stream()
-                        .limit(limit)
+                        .limit(query.limit())
                         .map(new RobotDescriber(state)::describeRobot)
                         .toList(),
-                pages.stream().mapToInt(RobotStatusPage::getMatchCount).sum(),
-                robots.size() > limit ? Integer.toString(robots.get(limit).getRobotId()) : null);
+                matchCount,
+                robots.size() > query.limit()
+                        ? Integer.toString(robots.get(query.limit()).getRobotId())
+                        : null);
     }
 }

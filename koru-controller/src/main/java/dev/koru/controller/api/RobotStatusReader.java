@@ -28,6 +28,17 @@ record RobotStatusReader(PartitionCaller partitions, ControllerState state, Assi
                 : sendQuery(query.addAllCohortIds(Cohorts.toList(cohortIds)));
     }
 
+    /** Like {@link #queryCohorts}, but needs only the partitions of {@code cohortIds}. */
+    CompletableFuture<RobotStatusPage> queryOwnPartitions(BitSet cohortIds, RobotStatusQuery.Builder query) {
+        return partitions
+                .sendByCohort(
+                        state,
+                        cohortIds,
+                        ids -> IngestRequest.newBuilder()
+                                .setRobotStatusQuery(query.clone().addAllCohortIds(ids)))
+                .thenApply(RobotStatusReader::mergeResponses);
+    }
+
     /** Lists every match. A robot that moved has a row from each partition that has seen it. */
     CompletableFuture<RobotStatusPage> queryRobots(List<Integer> robotIds, RobotStatusQuery query) {
         CompletableFuture<RobotStatusPage> result =
@@ -77,9 +88,13 @@ record RobotStatusReader(PartitionCaller partitions, ControllerState state, Assi
     private CompletableFuture<RobotStatusPage> sendQuery(RobotStatusQuery.Builder query) {
         return partitions
                 .sendToAll(state, IngestRequest.newBuilder().setRobotStatusQuery(query))
-                .thenApply(responses -> responses.stream()
-                        .map(IngestResponse::getRobotStatusPage)
-                        .reduce(RobotStatusPage.getDefaultInstance(), RobotStatusReader::mergePages));
+                .thenApply(RobotStatusReader::mergeResponses);
+    }
+
+    private static RobotStatusPage mergeResponses(List<IngestResponse> responses) {
+        return responses.stream()
+                .map(IngestResponse::getRobotStatusPage)
+                .reduce(RobotStatusPage.getDefaultInstance(), RobotStatusReader::mergePages);
     }
 
     private static RobotStatusPage mergePages(RobotStatusPage first, RobotStatusPage second) {

@@ -37,7 +37,7 @@ record StatuslessRobots(Set<Integer> siteCacheIds, Set<Integer> movedRobotIds) {
         BitSet candidateCohorts = Cohorts.toSet(candidates.stream()
                 .map(table::getRobotCohortIds)
                 .filter(cohortId -> cohortId != Cohorts.RETIRED && cohortIds.get(cohortId)));
-        return reader.queryCohorts(
+        return reader.queryOwnPartitions(
                         candidateCohorts,
                         RobotStatusQuery.newBuilder().setEverConnected(false).setLimit(RobotStatusReader.MAX_PAGE_SIZE))
                 .thenApply(page -> {

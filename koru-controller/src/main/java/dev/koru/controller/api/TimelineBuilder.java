@@ -61,6 +61,10 @@ final class TimelineBuilder {
                 records.stream()
                         .filter(record -> cohortId != Cohorts.RETIRED && record.getCohortId() == cohortId)
                         .findFirst()
+                        .map(record -> record.hasStatus()
+                                ? record
+                                : FormerStatuses.findLastStatus(records, cohortId)
+                                        .orElse(record))
                         .map(new RobotDescriber(state)::describeRobot)
                         .orElse(null),
                 IntStream.range(0, changes.size())

@@ -75,9 +75,16 @@ final class RobotTable {
             RobotState previous = robotId < previousRobots.length ? previousRobots[robotId] : null;
             RobotState robot = previous != null && previous.name.equals(name) ? previous : findOrAddRobot(name);
             robot.id = robotId;
-            if (robot.slot != RobotRows.NO_SLOT
-                    && robot.cohortId != RobotState.NO_COHORT
-                    && robot.cohortId != inventory.getRobotCohortIds(index)) {
+            boolean hasMoved =
+                    robot.cohortId != RobotState.NO_COHORT && robot.cohortId != inventory.getRobotCohortIds(index);
+            if (hasMoved
+                    && robot.slot == RobotRows.NO_SLOT
+                    && robot.equals(previous)
+                    && hasFourthLevel.getAsBoolean()) {
+                // An incident can be posted for a robot that has sent no frame to this partition.
+                allocateSlot(robot);
+            }
+            if (hasMoved && robot.slot != RobotRows.NO_SLOT) {
                 getRobotForChange(robot.slot).recordDeparture(epochMillis, maxDepartureAgeMillis);
             }
             robot.departures.forEach(departure ->

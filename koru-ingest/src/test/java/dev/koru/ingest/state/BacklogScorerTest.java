@@ -1,9 +1,7 @@
 package dev.koru.ingest.state;
 
-import org.opentest4j.MultipleFailuresError;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.gate.count.CohortCounts;
 import dev.koru.gate.count.MetricSums;
@@ -34,6 +32,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Raw reports whose summaries are lost or arrive later. */
 class BacklogScorerTest {

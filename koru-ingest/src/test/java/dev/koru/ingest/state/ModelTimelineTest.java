@@ -2,6 +2,7 @@ package dev.koru.ingest.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.ingest.ReportRow;
 import dev.koru.ingest.SummaryRow;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The timeline of robot 0, whose clock starts at second 1,000. */
 class ModelTimelineTest {
@@ -144,6 +147,22 @@ class ModelTimelineTest {
 
         assertThat(listChanges())
                 .containsExactly(tuple(0L, GOOD), tuple(10L, 7L), tuple(expectedSecond, CANDIDATE), tuple(100L, GOOD));
+    }
+
+    /** The robot got the candidate after second 100, and its wall clock stepped forward by 150 s before its next boot. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void misdatedReportsOfAnEarlierBootChangeNoEarlierPeriod() {
+        partition.clockMillis = 100_000;
+        sendStatus(GOOD, 0);
+        partition.clockMillis = 300_000;
+        ReportRow.Builder frame = TestFleet.createReportFrame(0, 160, 21);
+        frame.getBlockBuilder().setModelId(CANDIDATE).setAgeMillis(270_000);
+
+        partition.applyReports(frame.setBootId(9));
+
+        List<Tuple> changes = listChanges();
+        assertAll(() -> assertThat(changes).doesNotContain(tuple(10L, CANDIDATE)));
     }
 
     @Test

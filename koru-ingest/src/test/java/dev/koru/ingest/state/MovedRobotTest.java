@@ -236,6 +236,22 @@ class MovedRobotTest {
         assertThat(restarted.writeSnapshot()).isEqualTo(running.writeSnapshot());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void incidentOfARobotThatSentNoFrameHasTheCohortOfItsTime(boolean restarts) throws IOException {
+        int formerCohortId = TestFleet.createFleet().getRobotCohortIds(0);
+        if (restarts) {
+            partition.restartFromSnapshot();
+        }
+
+        partition.moveRobot(0, OTHER_COHORT_ID);
+        partition.restartFromSnapshot();
+
+        IncidentContext context = describeIncident(createIncident(10_000).setRobotName("robot-0"));
+        assertThat(context.hasDeparture()).isTrue();
+        assertThat(context.getDeparture().getCohortId()).isEqualTo(formerCohortId);
+    }
+
     private void sendThreeTakeovers(boolean rerouted, int ageMillis) {
         Summary summary = TestFleet.createSummaryFrame(ROBOT_ID, 2, 3)
                 .getSummariesBuilder(0)

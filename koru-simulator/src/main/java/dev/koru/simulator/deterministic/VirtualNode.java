@@ -1,6 +1,5 @@
 package dev.koru.simulator.deterministic;
 
-import dev.koru.runtime.Disk;
 import dev.koru.api.ApiException;
 import dev.koru.api.ControllerApi;
 import dev.koru.api.ErrorCode;
@@ -8,6 +7,7 @@ import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.consensus.LogOptions;
 import dev.koru.ingest.IngestOptions;
+import dev.koru.runtime.Disk;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
 import dev.koru.security.Credentials;

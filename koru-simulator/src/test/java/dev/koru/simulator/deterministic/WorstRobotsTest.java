@@ -1,0 +1,45 @@
+package dev.koru.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.koru.api.ApiException;
+import dev.koru.api.fleet.InventoryImport;
+import dev.koru.api.fleet.InventoryRow;
+import dev.koru.api.report.SplitRequest;
+import dev.koru.api.robot.WorstRobot;
+import dev.koru.api.robot.WorstRobotQuery;
+import dev.koru.api.rollout.Evidence;
+import dev.koru.testkit.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WorstRobotsTest {
+    @Test
+    void needsOtherPartitionsOnlyIfARobotHasEnteredOrLeftTheScope() throws IOException {
+        Simulation simulation = new Simulation(1);
+        RunningFleet fleet = RunningFleet.start(simulation);
+        VirtualClient client = fleet.client();
+        int partitionCount =
+                client.call(api -> api.cluster().getStatus()).partitions().size();
+        client.mutate((api, context) -> api.reports().splitPartitions(context, new SplitRequest(2 * partitionCount)));
+        String rolloutName = fleet.operator().startRollout(false).getName();
+        fleet.cluster()
+                .listControllers()
+                .forEach(node -> node.getMachine().stallThread("ingest-partition-1", Duration.ofHours(1)));
+
+        assertThat(listWorstRobots(client, rolloutName)).isEmpty();
+
+        InventoryImport move =
+                new InventoryImport(List.of(new InventoryRow("robot-0", "site-1", "r1", "pick")), false, true);
+        client.mutate((api, context) -> api.fleet().importInventory(context, move));
+        assertThatThrownBy(() -> listWorstRobots(client, rolloutName)).isInstanceOf(ApiException.class);
+    }
+
+    private static List<WorstRobot> listWorstRobots(VirtualClient client, String rolloutName) {
+        WorstRobotQuery query = new WorstRobotQuery(null, Evidence.Scope.SITE, "site-0", 0);
+        return client.call(api -> api.robots().listWorstRobots(rolloutName, query));
+    }
+}
