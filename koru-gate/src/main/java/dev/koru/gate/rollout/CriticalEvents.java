@@ -95,24 +95,34 @@ final class CriticalEvents {
             long totalCount = context.observations
                     .getCandidate(cohort)
                     .getTotalCount(spec.getMetric().getId());
-            if (totalCount > record.getReadCountsOrDefault(cohort, 0) && cohortFilter.test(cohort)) {
-                next = (next == null ? record.toBuilder() : next).putReadCounts(cohort, totalCount);
-                long eventCount = countUnreadEvents(cohort);
+            long generation = context.observations.getCohort(cohort).getGeneration();
+            // The counts of another generation of the log start anew, or from an earlier state.
+            boolean restarted = context.observations.getCohort(cohort).isKnown()
+                    && record.getReadGenerationsOrDefault(cohort, generation) != generation;
+            long readCount = restarted ? 0 : record.getReadCountsOrDefault(cohort, 0);
+            boolean lacksGeneration = readCount > 0 && generation != 0 && !record.containsReadGenerations(cohort);
+            if ((totalCount > readCount || lacksGeneration) && cohortFilter.test(cohort)) {
+                next = (next == null ? record.toBuilder() : next)
+                        .putReadCounts(cohort, totalCount)
+                        .putReadGenerations(cohort, generation);
+                long previousCount = record.getEventCountsOrDefault(cohort, 0);
+                long unreadCount = countUnreadEvents(cohort, readCount);
+                long eventCount = restarted ? Math.max(previousCount, unreadCount) : previousCount + unreadCount;
                 if (eventCount > 0) {
-                    next.putEventCounts(cohort, record.getEventCountsOrDefault(cohort, 0) + eventCount);
+                    next.putEventCounts(cohort, eventCount);
                 }
             }
         }
         return next == null ? record : next.build();
     }
 
-    private long countUnreadEvents(int cohort) {
+    private long countUnreadEvents(int cohort, long readCount) {
         StageRecord stage = context.stage.getRecord();
         return context.observations
                 .getCandidate(cohort)
                 .countEventsBetween(
                         spec.getMetric().getId(),
-                        record.getReadCountsOrDefault(cohort, 0),
+                        readCount,
                         getStartMillis(),
                         stage.hasPromotionMillis()
                                 ? subtractOutages(stage.getPromotionMillis(), stage.getPromotionSkippedMillis())

@@ -97,6 +97,9 @@ final class IncidentProbe extends Probe {
      */
     private static final double MIN_SUSPECT_PROGRESS = 0.1;
 
+    /** A probe with more harm progress keeps its cohorts when a wider scope is probed for a leak. */
+    private static final double MAX_YIELDING_PROGRESS = 0.3;
+
     private static final double MAX_COUNT_OVER_EXPECTED = 3;
 
     private static final double SATURATED_RECOUNT_SHARE = 0.3;
@@ -202,7 +205,7 @@ final class IncidentProbe extends Probe {
                 : suspicion.metric() == state.getMetric()
                         && context.offsets.getOffset(suspicion.scope()).getRiseAgeMillis() > 0
                         && suspicion.scope() > state.getScope()
-                        && !favorsHarm();
+                        && getHarmProgress() < MAX_YIELDING_PROGRESS;
     }
 
     @Override
@@ -553,7 +556,7 @@ final class IncidentProbe extends Probe {
         context.offsets.setOffset(state.getScope(), offset.build());
         if (cleared && hasRiseEnded()) {
             LeakSuspicion.recordEndedRise(context, state);
-        } else if (state.getLongWashoutMillis() > 0) {
+        } else if (hasAwaitedAge()) {
             LeakSuspicion.forgetRises(context, state.getScope(), state.getMetric());
         }
     }
@@ -567,13 +570,19 @@ final class IncidentProbe extends Probe {
         return (state.getObservedCounts(metric) - omittedCount + 1) / (state.getExpectedCounts(metric) + 1);
     }
 
-    /** Returns whether the rise was gone on both models after the switches, and no aged cohorts show what would have happened without them. */
+    /** Returns whether the rise was gone on both models after the switches, but not on the aged cohorts, if there are any. */
     private boolean hasRiseEnded() {
-        return state.getLongWashoutMillis() == 0
+        return !hasAwaitedAge()
                 && !context.layout.isAvailability(state.getMetric())
-                && listAgedCohorts().length == 0
+                && (listAgedCohorts().length == 0 || computeAgeEvidence() > 0)
                 && state.getObservedCounts(state.getMetric())
-                        <= SHARED_RISE_RATIO * state.getExpectedCounts(state.getMetric());
+                        <= Math.max(SHARED_RISE_RATIO, Math.sqrt(Math.min(LOCAL_BETS[1], state.getSuspectedRatio())))
+                                * state.getExpectedCounts(state.getMetric());
+    }
+
+    /** Returns whether the washout was about as long as the cohorts had run the candidate when the probe began. */
+    private boolean hasAwaitedAge() {
+        return state.getLongWashoutMillis() > state.getStartAgeMillis() / 2;
     }
 
     private OffsetRecord getOffset() {

@@ -4,6 +4,8 @@ import static dev.koru.gate.rollout.SimulatedFleet.CANDIDATE_MODEL_ID;
 import static dev.koru.gate.rollout.SimulatedFleet.COLLISION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.gate.count.CountedCohort;
+import dev.koru.gate.count.FleetCounts;
 import dev.koru.gate.count.PartitionCounter;
 import dev.koru.gate.proto.GateSpec;
 import java.time.Duration;
@@ -11,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Events that arrive together: from before the rollout (e), from its stages (s) and from its watch (w). */
@@ -40,6 +43,28 @@ class CriticalEventsTest {
         addEvents(fleet.gate.getSummaries(), batch);
 
         assertRollbackAtTwoEvents();
+    }
+
+    /** A rebuilt partition counts from 0. A recovered one may have kept the events that the gate has counted. */
+    @ParameterizedTest
+    @CsvSource({"ww, ss, true", "sw, s, false", "sww, ss, true"})
+    void readsTheEventsOfANewGenerationFromItsStart(String batch, String newBatch, boolean rollsBack) {
+        addEvents(fleet.gate.getSummaries(), batch);
+        fleet.runFor(Duration.ofSeconds(2));
+        PartitionCounter rebuilt = new PartitionCounter();
+        rebuilt.configure(List.of(new CountedCohort(0, 1, List.of(5))), List.of(COLLISION));
+        rebuilt.advanceTime(fleet.nowMillis);
+        addEvents(rebuilt, newBatch);
+        FleetCounts counts = new FleetCounts();
+        counts.setGeneration(0, 2);
+        counts.applyUpdate(0, rebuilt.createUpdate(0), fleet.nowMillis);
+
+        Gate gate = new Gate(fleet.gate.getPlan(), counts, fleet.nowMillis);
+        gate.restore(fleet.gate.getSaved(), fleet.nowMillis);
+
+        assertThat(gate.decide(fleet.nowMillis, fleet.gate.getConditions(), 1).stream()
+                        .flatMap(step -> step.getRollbacksList().stream()))
+                .hasSize(rollsBack ? 1 : 0);
     }
 
     @Test
