@@ -179,6 +179,12 @@ class PromiseCheck(Cluster):
         return json.loads(subprocess.check_output(command, cwd=self.directory))["unacknowledged_report_count"]
 
 
+def print_violations(violations: list[str]) -> None:
+    print(f"{len(violations)} violations")
+    for _, similar_violations in itertools.groupby(sorted(violations, key=remove_values), remove_values):
+        print(*itertools.islice(similar_violations, 5), sep="\n", flush=True)
+
+
 def run_check(launcher: Path, script: Callable[[PromiseCheck], None], fleet: Fleet = SMALL_FLEET) -> int:
     """Start a fleet with `launcher`, run `script` under a stream of writes, and return the exit code."""
     check = PromiseCheck(Path(tempfile.mkdtemp(prefix="koru-promises-")), launcher)
@@ -190,13 +196,12 @@ def run_check(launcher: Path, script: Callable[[PromiseCheck], None], fleet: Fle
         check.violations += check.writes.find_violations()
         print(f"Token requests: {dict(check.writes.count_outcomes())}")
     finally:
+        # A script that fails later must not hide the violations that it has recorded.
+        print_violations(check.violations)
         check.writes.stop()
         for robot in check.robots:
             robot.kill_agent()
         check.run_koru("cluster stop")
-    print(f"{len(check.violations)} violations")
-    for _, violations in itertools.groupby(sorted(check.violations, key=remove_values), remove_values):
-        print(*itertools.islice(violations, 5), sep="\n")
     if not check.violations:
         shutil.rmtree(check.directory)
     return 1 if check.violations else 0
