@@ -35,8 +35,10 @@ class RevertWithoutMajorityIT {
             }
         }
         cluster.runCommand("rollout rollback oslo", 0);
-        ReportingRobot robot = new ReportingRobot(cluster, "rome-pick");
-        try (robot) {
+        ReportingRobot bonnRobot = new ReportingRobot(cluster, "bonn-tote");
+        ReportingRobot lyonRobot = new ReportingRobot(cluster, "lyon-tote");
+        try (bonnRobot;
+                lyonRobot) {
             revertOnSurvivor();
         }
         cluster.getServers().start();
@@ -47,7 +49,7 @@ class RevertWithoutMajorityIT {
         }
     }
 
-    /** The response {@code reverting} needs a robot that is connected to the survivor. */
+    /** The response {@code reverting} needs an affected robot that is connected to the survivor. */
     private static void revertOnSurvivor() throws Exception {
         cluster.getServers().stop();
         LocalNode survivor = cluster.getServers().listNodes().get(1);
