@@ -82,6 +82,9 @@ final class DenseLooks {
     private long nextProbeCheckMillis;
     private long lastLookMillis;
 
+    /** The cohorts of the draw that no partition had published at the last look. */
+    private long unpublishedCount;
+
     /** The result of {@link #computeWorkedMillis} at the last look. */
     private long workedMillis;
 
@@ -95,6 +98,7 @@ final class DenseLooks {
         if (!Objects.equals(origin, lookedOrigin)) {
             lookedOrigin = origin;
             lookCount = 0;
+            unpublishedCount = 0;
             workedMillis = 0;
             passedMetrics.clear();
             suspectedMetrics.clear();
@@ -116,7 +120,12 @@ final class DenseLooks {
         if (late && !isLateLookDue()) {
             return;
         }
+        runLook(experiment, origin, late);
+    }
+
+    private void runLook(Experiment experiment, Origin origin, boolean late) {
         lastLookMillis = context.getTimeMillis();
+        unpublishedCount = countUnpublishedCohorts(experiment);
         workedMillis = computeWorkedMillis(experiment.getPeriod(), origin);
         while (isLookDue(origin)) {
             lookCount++;
@@ -172,6 +181,7 @@ final class DenseLooks {
         if (hasLooks() && stage.getExperiment().findDenseOrigin() == null) {
             stage.getExperiment().awaitDenseOrigin(stage.hasLostCanary(context.assignments), 0);
         }
+        repeatIncompleteLook(stage.getExperiment());
         if (!suspectedMetrics.isEmpty() && Probes.hasDenseProbeInStage(context)) {
             suspectedMetrics.stream().forEach(passedMetrics::add);
             suspectedMetrics.clear();
@@ -181,6 +191,21 @@ final class DenseLooks {
             stage.setRecord(
                     stage.getRecord().toBuilder().clearPassedDenseMetrics().addAllPassedDenseMetrics(passedMetrics));
         }
+    }
+
+    /** After a restart, a look can precede the counts of some partitions. It then passes nothing. */
+    private void repeatIncompleteLook(Experiment experiment) {
+        Origin origin = experiment.findDenseOrigin();
+        if (origin != null && unpublishedCount > 0 && countUnpublishedCohorts(experiment) < unpublishedCount) {
+            passedMetrics.retainAll(context.stage.getRecord().getPassedDenseMetricsList());
+            runLook(experiment, origin, true);
+        }
+    }
+
+    private long countUnpublishedCohorts(Experiment experiment) {
+        return Arrays.stream(experiment.getPeriod().getDraw().getCohorts())
+                .filter(cohort -> !context.observations.getCohort(cohort).isKnown())
+                .count();
     }
 
     /** Returns the metrics for which the stage still waits. */

@@ -11,6 +11,9 @@ final class EventLog {
     static final int REPEAT = 8;
     static final int TIMELY = 16;
 
+    /** A replica creates its gate once the start of the rollout is committed, so its logs begin slightly after the stage. */
+    static final long MAX_START_DELAY_MILLIS = 10_000;
+
     private static final int FLAG_BIT_COUNT = 5;
     private static final int COHORT_BIT_COUNT = 21;
     private static final int TIME_SHIFT = FLAG_BIT_COUNT + COHORT_BIT_COUNT;
@@ -49,6 +52,16 @@ final class EventLog {
         }
         ring[(int) eventCounts[metric]++ & (ring.length - 1)] =
                 ((timeMillis - startMillis) << TIME_SHIFT) | ((long) cohort << FLAG_BIT_COUNT) | flags;
+    }
+
+    /** Returns when the gate was created. */
+    long getStartMillis() {
+        return startMillis;
+    }
+
+    /** Returns whether a restart has erased events that followed {@code timeMillis}. */
+    boolean startsAfter(long timeMillis) {
+        return startMillis > timeMillis + MAX_START_DELAY_MILLIS;
     }
 
     /** Returns the time from which the log has every event of {@code metric}. */

@@ -103,6 +103,7 @@ public final class Gate implements AutoCloseable {
         stage.restore(changedKeys);
         context.assignments.restore(saved, changedKeys);
         probes.restore(changedKeys);
+        suspicionFilter.restore(changedKeys);
         monitors.criticalEvents.forEach(events -> events.restore(changedKeys));
     }
 
@@ -289,6 +290,8 @@ public final class Gate implements AutoCloseable {
         nextAdvanceCheckMillis = nowMillis
                 + Math.max(
                         MIN_CHECK_INTERVAL_MILLIS, Math.min(MAX_CHECK_INTERVAL_MILLIS, stage.getElapsedMillis() / 200));
+        monitors.savedWarnings.saveWarnings();
+        monitors.warmUpClock.saveExcusedTime();
         if (stages.needsNewCanaries(decision)) {
             decision.getStep()
                     .setAdvance(GateStep.Advance.newBuilder()

@@ -88,9 +88,8 @@ final class Holds {
                 Kind.KIND_WARNING,
                 "The incidents of these canary cohorts do not yet exclude harm, so the stage collects more data",
                 Stream.of(
-                                monitors.cohortRule.listWarnings().stream().mapToInt(CohortRule.Warning::cohort),
+                                monitors.savedWarnings.streamCanaries(),
                                 new RateWarnings(context, monitors.rateRule).streamCanaries(),
-                                monitors.floodRule.streamFloodedCanaries(),
                                 suspicionFilter.streamDeferredCanaries())
                         .flatMapToInt(canaries -> canaries)
                         .distinct()
@@ -99,6 +98,7 @@ final class Holds {
                 Kind.KIND_COHORT_LOST,
                 "Canary cohorts are silent while the rest of their sites report",
                 monitors.silenceRule.listUnexplainedLosses());
+        checkStatedLimits();
         checkMetricsArrive();
         checkCandidateRuns();
         checkClassesRun();
@@ -173,6 +173,21 @@ final class Holds {
                 && (schedule.isNarrow()
                         ? delayMillis <= 2 * getPlannedMillis()
                         : delayMillis <= getPlannedMillis() && probe.getElapsedMillis() < MAX_WIDE_STAGE_PROBE_MILLIS);
+    }
+
+    private void checkStatedLimits() {
+        for (StageSchedule.Limit limit : new StatedLimitWarnings(context).listExceededLimits()) {
+            String scopeName = layout.describeScope(limit.scope()).getName();
+            addHold(
+                    Kind.KIND_WARNING,
+                    String.format(
+                            Locale.ROOT,
+                            "The events of %s in %s are too rare to certify the stated limit of %.2f, and point to a higher ratio",
+                            layout.getMetric(limit.metric()).getName(),
+                            scopeName.isEmpty() ? "the fleet" : scopeName,
+                            limit.ratio()),
+                    context.streamEligible(limit.scope()).filter(context.assignments::isOnCandidate));
+        }
     }
 
     private void checkMetricsArrive() {

@@ -15,6 +15,7 @@ final class Monitors implements CountListener {
     final SilenceRule silenceRule;
     final ShutdownRule shutdownRule;
     final FloodRule floodRule;
+    final SavedWarnings savedWarnings;
     final WarmUpClock warmUpClock;
     final DenseLooks denseLooks;
     final Looks looks;
@@ -46,6 +47,7 @@ final class Monitors implements CountListener {
         shutdownRule = new ShutdownRule(context);
         stopLoopRule = new StopLoopRule(context);
         floodRule = new FloodRule(context);
+        savedWarnings = new SavedWarnings(context, cohortRule, floodRule);
         warmUpClock = new WarmUpClock(context);
         denseLooks = new DenseLooks(context);
         looks = new Looks(context);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the rates of one metric on the candidate and on other models, from a past time until now. Counts are Poisson around
@@ -102,6 +103,20 @@ final class RateComparison {
      * @param ownLevels by cohort, how much worse than its site it was before it became a canary; 0 omits its time on the candidate
      */
     RateComparison(RolloutContext context, int metric, long startMillis, IntToDoubleFunction ownLevels) {
+        this(context, metric, startMillis, ownLevels, null);
+    }
+
+    /** Compares the canaries that pass {@code filter} on {@code saved}, which has the events that a restart erased from the logs. */
+    RateComparison(RolloutContext context, OriginCounts saved, IntPredicate filter) {
+        this(context, saved.metric, saved.startMillis, cohort -> filter.test(cohort) ? 1 : 0, saved);
+    }
+
+    private RateComparison(
+            RolloutContext context,
+            int metric,
+            long startMillis,
+            IntToDoubleFunction ownLevels,
+            @Nullable OriginCounts saved) {
         this.context = context;
         this.metric = metric;
         layout = context.layout;
@@ -144,16 +159,23 @@ final class RateComparison {
                 (timeMillis, cohort, flags) ->
                         blockedSeconds[flags][cohort] += Math.min(seconds, RECOUNT_MILLIS / 1000.0));
         expectedCounts = new double[2][layout.getCohortCount()];
+        double[][] modelSeconds = new double[2][layout.getCohortCount()];
         WorkLog.Interval interval = context.workLog.getInterval(startMillis);
         double toleratedRatio = Tolerances.getToleratedRatio(layout.getMetric(metric));
         for (int cohort = 0; cohort < layout.getCohortCount(); cohort++) {
-            double debouncedRatio = context.baselines.getDebouncedRatio(metric, cohort);
+            double debouncedRatio = saved == null ? context.baselines.getDebouncedRatio(metric, cohort) : 1;
             for (int arm = 0; arm < 2; arm++) {
                 // The distinct filter drops a fifth of all events, and with them a fifth of the evidence. They count as
                 // far as the cohort's distinct events predict them, which still limits a faulty robot.
                 counts[arm][cohort] = Math.min(
                         counts[arm][cohort], Math.max(1, Math.ceil(distinctCounts[arm][cohort] * debouncedRatio)));
                 double workingSeconds = interval.getModelSeconds(cohort, arm == 1);
+                if (saved != null) {
+                    counts[arm][cohort] = saved.counts[arm][cohort];
+                    blockedSeconds[arm][cohort] = counts[arm][cohort] * debounceSeconds[cohort];
+                    workingSeconds = saved.workingSeconds[arm][cohort];
+                }
+                modelSeconds[arm][cohort] = workingSeconds;
                 // An offset can outlast its rise, and would make a control look quiet.
                 expectedCounts[arm][cohort] = (arm == 1
                                 ? context.offsets.getRate(metric, cohort)
@@ -177,7 +199,7 @@ final class RateComparison {
                 double cohortBlockedSeconds = Math.max(blockedSeconds[0][cohort], blockSeconds * counts[0][cohort]);
                 blockedRobotCount += cohortBlockedSeconds / blockSeconds;
                 blockedSurplus += context.baselines.getRate(metric, cohort)
-                        * (2 * cohortBlockedSeconds - interval.getModelSeconds(cohort, false));
+                        * (2 * cohortBlockedSeconds - modelSeconds[0][cohort]);
             }
             if (blockedRobotCount >= MIN_SATURATED_ROBOT_COUNT && blockedSurplus > 0) {
                 omitSite(site);

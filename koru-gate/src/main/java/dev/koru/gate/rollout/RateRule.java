@@ -54,9 +54,6 @@ final class RateRule {
     private static final long REPEAT_INTERVAL_MILLIS = 3000;
     private static final long MAX_REPEATED_WINDOW_MILLIS = 30_000;
 
-    /** A replica creates its gate once the start of the rollout is committed, so its logs begin slightly after the stage. */
-    private static final long MAX_MISSING_MILLIS = 10_000;
-
     private static final long RATE_LIFETIME_MILLIS = 10_000;
 
     /** The evidence for this ratio grows where the rate is over six times that on the old model. */
@@ -161,7 +158,7 @@ final class RateRule {
 
     /** Returns the comparison since {@code startMillis} of the canaries that pass {@code filter}; empty if events are missing. */
     Optional<RateComparison> compareRates(int metric, long startMillis, IntPredicate filter) {
-        return startMillis + MAX_MISSING_MILLIS < context.eventLog.getCompleteSinceMillis(metric)
+        return startMillis + EventLog.MAX_START_DELAY_MILLIS < context.eventLog.getCompleteSinceMillis(metric)
                 ? Optional.empty()
                 : Optional.of(new RateComparison(
                         context,

@@ -4,6 +4,8 @@ import dev.koru.gate.design.ErrorBudget;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.StageSchedule;
 import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -79,9 +81,13 @@ final class RateWarnings {
         // A stated soak limits the stage to what that time can show.
         boolean certifies = context.stage.getIndex() == layout.getSpec().getStagesCount() - 2
                 && !context.stage.getSchedule().getStage().hasSoakMillis();
-        RateComparison comparison = rateRule.compareRates(
-                        0, Math.max(rolloutStartMillis, context.eventLog.getCompleteSinceMillis(0)), cohort -> true)
-                .orElseThrow();
+        RateComparison comparison = context.eventLog.startsAfter(rolloutStartMillis)
+                ? compareSavedCounts(0, cohort -> true)
+                : rateRule.compareRates(
+                                0,
+                                Math.max(rolloutStartMillis, context.eventLog.getCompleteSinceMillis(0)),
+                                cohort -> true)
+                        .orElseThrow();
         return Arrays.stream(canaries)
                 .filter(cohort -> comparison.getExpectedCount(cohort) > 0
                         && (comparison.computePlainEvidence(cohort, MILD_RATIO)
@@ -102,7 +108,7 @@ final class RateWarnings {
         IntStream cohorts = schedule.isNarrow() && schedule.getCanaryCount() <= MAX_CANARY_COUNT
                 ? layout.streamCohorts().filter(context.assignments::isCanary)
                 : IntStream.empty();
-        return rateRule.compareRates(0, rateRule.getStartMillis(), cohort -> true)
+        return compareRates(rateRule.getStartMillis(), cohort -> true)
                 .map(comparison -> IntStream.concat(pooled, cohorts)
                         .filter(scope -> comparison.computePlainEvidence(scope, rateRule.getMinRatio(scope))
                                 > thresholdIncrease
@@ -122,14 +128,23 @@ final class RateWarnings {
         long minAgeMillis = context.stage.getElapsedMillis() + RECENT_MILLIS / 2;
         double limit = Math.max(
                 schedule.getRequiredLimit().ratio(), schedule.getStage().getFleetLimit());
-        return rateRule
-                .compareRates(
-                        0,
+        return compareRates(
                         context.getTimeMillis() - RECENT_MILLIS,
                         cohort -> context.assignments.getMillisSinceSwitch(cohort) > minAgeMillis)
                 .filter(comparison ->
                         comparison.computePlainEvidence(layout.getFleetScope(), limit) > thresholdIncrease)
                 .stream()
                 .mapToInt(comparison -> layout.getFleetScope());
+    }
+
+    /** Returns the comparison since {@code startMillis}, or that of the whole stage if a restart has erased events since then. */
+    private Optional<RateComparison> compareRates(long startMillis, IntPredicate filter) {
+        return context.eventLog.startsAfter(startMillis)
+                ? Optional.of(compareSavedCounts(context.stage.getIndex(), filter))
+                : rateRule.compareRates(0, startMillis, filter);
+    }
+
+    private RateComparison compareSavedCounts(int firstStageIndex, IntPredicate filter) {
+        return new RateComparison(context, OriginCounts.sinceStage(context, 0, firstStageIndex), filter);
     }
 }

@@ -1,8 +1,12 @@
 package dev.koru.gate.rollout;
 
+import dev.koru.gate.proto.DeferralsRecord;
+import dev.koru.gate.proto.DeferralsRecord.Deferral;
+import dev.koru.protocol.wire.Evidence;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -11,6 +15,7 @@ import java.util.stream.IntStream;
  * away their data.
  */
 final class SuspicionFilter {
+    private static final String KEY = "deferrals";
     private static final int MIN_CANARY_COUNT = 8;
 
     /** A suspicion waits for three times as long as its events took, unless that is longer than this. */
@@ -24,8 +29,6 @@ final class SuspicionFilter {
 
     private static final int MIN_CONTROL_EVENT_COUNT = 8;
 
-    private record Deferral(Alarm suspicion, long startMillis, long dueMillis) {}
-
     /** The latest events of a scope, back to the first of those on the candidate that raised the suspicion. */
     private static final class Run {
         int candidateCount;
@@ -35,9 +38,23 @@ final class SuspicionFilter {
 
     private final RolloutContext context;
     private final List<Deferral> deferrals = new ArrayList<>();
+    private List<Deferral> savedDeferrals = List.of();
 
     SuspicionFilter(RolloutContext context) {
         this.context = context;
+    }
+
+    /** Adopts the saved deferrals. One whose step was refused remains, and the next step saves it. */
+    void restore(Set<String> changedKeys) {
+        if (changedKeys.contains(KEY) || !deferrals.isEmpty()) {
+            deferrals.removeAll(savedDeferrals);
+            savedDeferrals = context.records
+                    .readRecord(KEY, DeferralsRecord.parser())
+                    .map(DeferralsRecord::getDeferralsList)
+                    .orElse(List.of());
+            deferrals.removeAll(savedDeferrals);
+            deferrals.addAll(0, savedDeferrals);
+        }
     }
 
     boolean hasDeferrals() {
@@ -46,8 +63,7 @@ final class SuspicionFilter {
 
     IntStream streamDeferredCanaries() {
         return deferrals.stream()
-                .flatMapToInt(
-                        deferral -> context.streamEligible(deferral.suspicion().scope()))
+                .flatMapToInt(deferral -> context.streamEligible(deferral.getScope()))
                 .filter(context.assignments::isCanary);
     }
 
@@ -64,25 +80,48 @@ final class SuspicionFilter {
                     due.add(suspicion);
                 }
             } else if (deferrals.stream()
-                    .noneMatch(deferral -> deferral.suspicion().scope() == suspicion.scope()
-                            && deferral.suspicion().metric() == suspicion.metric())) {
+                    .noneMatch(deferral ->
+                            deferral.getScope() == suspicion.scope() && deferral.getMetric() == suspicion.metric())) {
                 Run run = readRun(suspicion, context.getTimeMillis());
                 if (!isSharedByControls(suspicion, run)) {
-                    deferrals.add(new Deferral(
-                            suspicion, run.startMillis, context.getTimeMillis() + computeDelayMillis(suspicion, run)));
+                    deferrals.add(Deferral.newBuilder()
+                            .setScope(suspicion.scope())
+                            .setMetric(suspicion.metric())
+                            .setObservedCount(suspicion.observedCount())
+                            .setExpectedCount(suspicion.expectedCount())
+                            .setNote(suspicion.note())
+                            .setStartMillis(run.startMillis)
+                            .setDueMillis(context.getTimeMillis() + computeDelayMillis(suspicion, run))
+                            .build());
                 }
             }
         }
         // They are released together, so that the strongest of overlapping ones is probed.
-        if (deferrals.stream().anyMatch(deferral -> deferral.dueMillis() <= context.getTimeMillis())) {
+        if (context.stage.getSchedule().isLast()
+                || deferrals.stream().anyMatch(deferral -> deferral.getDueMillis() <= context.getTimeMillis())) {
             // The events that raised a suspicion overstate the candidate's rate. Those of the wait do not.
+            // After a restart the log lacks both, so it cannot refute the suspicion.
             deferrals.stream()
-                    .filter(deferral -> !isSharedByControls(
-                            deferral.suspicion(), readRun(deferral.suspicion(), deferral.startMillis())))
-                    .forEach(deferral -> due.add(deferral.suspicion()));
+                    .filter(deferral -> deferral.getStartMillis() < context.eventLog.getStartMillis()
+                            || !isSharedByControls(
+                                    toSuspicion(deferral), readRun(toSuspicion(deferral), deferral.getStartMillis())))
+                    .forEach(deferral -> due.add(toSuspicion(deferral)));
             deferrals.clear();
         }
+        context.records.writeRecord(
+                KEY, DeferralsRecord.newBuilder().addAllDeferrals(deferrals).build());
         return due;
+    }
+
+    private static Alarm toSuspicion(Deferral deferral) {
+        return new Alarm(
+                Evidence.Rule.RULE_DETECTOR,
+                deferral.getScope(),
+                deferral.getMetric(),
+                deferral.getObservedCount(),
+                deferral.getExpectedCount(),
+                null,
+                deferral.getNote());
     }
 
     private Run readRun(Alarm suspicion, long latestStartMillis) {

@@ -1,6 +1,7 @@
 package dev.koru.gate.rollout;
 
 import dev.koru.gate.count.RobotGauge;
+import dev.koru.gate.proto.WarmUpRecord;
 
 /**
  * Measures how much of the current stage the declared warm-up has excused. Each robot that switches late restarts the
@@ -8,6 +9,8 @@ import dev.koru.gate.count.RobotGauge;
  */
 final class WarmUpClock {
     private static final long SAMPLE_INTERVAL_MILLIS = 1000;
+    private static final String KEY = "warm-up";
+    private static final long SAVED_UNIT_MILLIS = 10_000;
 
     private final RolloutContext context;
     private final long warmUpMillis;
@@ -30,7 +33,7 @@ final class WarmUpClock {
         sampleMillis = context.getTimeMillis();
         if (stageStartMillis != context.stage.getRecord().getStartMillis()) {
             stageStartMillis = context.stage.getRecord().getStartMillis();
-            excusedMillis = 0;
+            excusedMillis = (double) readSavedMillis();
         }
         double robotCount = 0;
         double excusedCount = 0;
@@ -47,8 +50,30 @@ final class WarmUpClock {
                 / Math.max(1, robotCount);
     }
 
-    /** Returns at least one warm-up, because a restart loses the samples. */
+    /** Returns at least one warm-up. */
     long getExcusedMillis() {
-        return Math.max(warmUpMillis, Math.round(excusedMillis));
+        return Math.max(Math.max(warmUpMillis, readSavedMillis()), Math.round(excusedMillis));
+    }
+
+    /** Saves the excused time beyond one warm-up, because a restart loses the samples. */
+    void saveExcusedTime() {
+        if (stageStartMillis == context.stage.getRecord().getStartMillis()
+                && excusedMillis >= (double) (Math.max(warmUpMillis, readSavedMillis()) + SAVED_UNIT_MILLIS)) {
+            context.records.writeRecord(
+                    KEY,
+                    WarmUpRecord.newBuilder()
+                            .setStageStartMillis(stageStartMillis)
+                            .setExcusedMillis(Math.round(excusedMillis))
+                            .build());
+        }
+    }
+
+    private long readSavedMillis() {
+        return context.records
+                .readRecord(KEY, WarmUpRecord.parser())
+                .filter(record -> record.getStageStartMillis()
+                        == context.stage.getRecord().getStartMillis())
+                .map(WarmUpRecord::getExcusedMillis)
+                .orElse(0L);
     }
 }
