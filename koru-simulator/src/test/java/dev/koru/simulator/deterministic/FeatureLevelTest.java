@@ -29,14 +29,18 @@ class FeatureLevelTest {
 
         startGateway.run();
         simulation.runFor(Duration.ofSeconds(20));
-        assertThat(client.call(api -> api.cluster().getStatus()).featureLevel()).isEqualTo(FeatureLevels.MIN_WRITTEN);
+        assertThat(readFeatureLevel(client)).isEqualTo(FeatureLevels.MIN_WRITTEN);
 
         simulation.getNetwork().heal();
         simulation.runFor(Duration.ofSeconds(30));
-        assertThat(client.call(api -> api.cluster()
-                                .getSettings()
-                                .thenCompose(onLeader -> api.cluster().getStatus()))
-                        .featureLevel())
-                .isEqualTo(FeatureLevels.MAX_SUPPORTED);
+        assertThat(readFeatureLevel(client)).isEqualTo(FeatureLevels.MAX_SUPPORTED);
+    }
+
+    /** Asks the leader, because the removed controller's state is frozen. */
+    private static int readFeatureLevel(VirtualClient client) {
+        return client.call(api -> api.cluster()
+                        .getSettings()
+                        .thenCompose(onLeader -> api.cluster().getStatus()))
+                .featureLevel();
     }
 }
