@@ -29,7 +29,7 @@ after(async () => {
 
 /** Starts a real agent that copies its running model to robot/active, and sends it a report every second. */
 async function startRobot() {
-  await cluster.runCommand("agent", "enroll", ROBOT_ID, "--directory", "robot", "--installed-model", "v1.bin");
+  await cluster.startCommand("agent", "enroll", ROBOT_ID, "--directory", "robot", "--installed-model", "v1.bin");
   const config = await readFile(join(cluster.directory, "robot/agent.yaml"), "utf8");
   const hooks = JSON.stringify({
     activate: ["/bin/sh", "-c", 'cp -f "$KORU_MODEL_PATH" active'],

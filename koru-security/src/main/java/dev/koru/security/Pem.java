@@ -16,6 +16,10 @@ import java.security.spec.ECPoint;
 import java.security.spec.ECPublicKeySpec;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.X509EncodedKeySpec;
+import java.util.Set;
+import org.bouncycastle.asn1.ASN1Encodable;
+import org.bouncycastle.asn1.sec.SECObjectIdentifiers;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.jcajce.provider.asymmetric.util.EC5Util;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
@@ -23,6 +27,10 @@ import org.bouncycastle.util.io.pem.PemWriter;
 
 /** PEM encoding. The parse methods throw {@link IllegalArgumentException} on malformed text. */
 public final class Pem {
+    /** The JDK parses keys on further curves, but cannot verify their signatures. */
+    private static final Set<ASN1Encodable> SUPPORTED_CURVES =
+            Set.of(SECObjectIdentifiers.secp256r1, SECObjectIdentifiers.secp384r1, SECObjectIdentifiers.secp521r1);
+
     private Pem() {}
 
     public static String formatCertificate(X509Certificate certificate) {
@@ -60,7 +68,13 @@ public final class Pem {
 
     public static PublicKey parsePublicKey(String text) {
         try {
-            return decodePublicKey(parseObject(text));
+            PublicKey key = decodePublicKey(parseObject(text));
+            if (!SUPPORTED_CURVES.contains(SubjectPublicKeyInfo.getInstance(key.getEncoded())
+                    .getAlgorithm()
+                    .getParameters())) {
+                throw new IllegalArgumentException("expected a public key on the curve P-256, P-384 or P-521");
+            }
+            return key;
         } catch (IOException e) {
             throw new IllegalArgumentException("expected a PEM elliptic-curve public key", e);
         }

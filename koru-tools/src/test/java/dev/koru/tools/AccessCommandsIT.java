@@ -80,6 +80,20 @@ class AccessCommandsIT {
     }
 
     @Test
+    void keyOnAnUnsupportedCurveIsRefused() throws IOException {
+        Files.writeString(cluster.resolvePath("secp256k1.pem"), """
+                -----BEGIN PUBLIC KEY-----
+                MFYwEAYHKoZIzj0CAQYFK4EEAAoDQgAEB6wFdZrMjr9TBldfB4Vuf4Ro93AvKs+n
+                ylyLtpeBnZNiEpV2vw2YzYIeQjmsgpLOUPD4lJfbDQw23TJ3iw6JiA==
+                -----END PUBLIC KEY-----
+                """);
+
+        assertThat(cluster.runCommand("signing-key create odd --public-key ./secp256k1.pem", ExitCodes.INVALID_INPUT)
+                        .errors())
+                .contains("on the curve P-256");
+    }
+
+    @Test
     void generatedSigningKeySignsModels() throws IOException {
         cluster.runCommand("signing-key create build --secret-file ./build.key", 0);
         Files.writeString(cluster.resolvePath("signed.bin"), "signed");

@@ -102,6 +102,20 @@ class ReleaseCommandsIT {
         cluster.runCommand("rollout rollback lyon-2 --wait", 0);
     }
 
+    @Test
+    void filesOfARecalledReleaseCannotBeRegisteredInAnotherOrder() throws IOException {
+        writeFile("ordered/first.bin", "first");
+        writeFile("ordered/second.bin", "second");
+        String registration = "model register ./ordered/first.bin ./ordered/second.bin --name ordered";
+        cluster.runCommand(registration, 0);
+        cluster.runCommand(registration, 0);
+        cluster.runCommand("model recall ordered", 0);
+
+        assertThat(cluster.runCommand("model register ./ordered/second.bin ./ordered/first.bin --name reordered", 4)
+                        .errors())
+                .contains("'ordered' is already registered with the same files");
+    }
+
     private static void writeFile(String name, String content) throws IOException {
         Files.createDirectories(cluster.resolvePath(name).getParent());
         Files.writeString(cluster.resolvePath(name), content);

@@ -7,6 +7,7 @@ import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.ModelEndpoints;
 import dev.koru.api.fleet.Cohort;
 import dev.koru.api.model.ModelInfo;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -41,6 +42,31 @@ public final class FleetNames {
 
     public static boolean isCohortId(String nameOrId) {
         return nameOrId.matches("-?\\d{1,9}");
+    }
+
+    /**
+     * Splits {@code list} at each comma that has a whole id or SITE/HARDWARE/TASK on both sides, because a name can contain
+     * commas. The result is never empty, which would select every cohort.
+     */
+    public static List<String> splitCohortList(String list) {
+        List<String> cohorts = new ArrayList<>();
+        int startIndex = 0;
+        for (int index = list.indexOf(','); index >= 0; index = list.indexOf(',', index + 1)) {
+            if (isWholeCohort(list.substring(startIndex, index)) && startsWithCohort(list.substring(index + 1))) {
+                cohorts.add(list.substring(startIndex, index));
+                startIndex = index + 1;
+            }
+        }
+        cohorts.add(list.substring(startIndex));
+        return cohorts;
+    }
+
+    private static boolean isWholeCohort(String text) {
+        return isCohortId(text) || text.matches(".*/.*/.*");
+    }
+
+    private static boolean startsWithCohort(String list) {
+        return isWholeCohort(list) || isCohortId(list.split(",", -1)[0]);
     }
 
     /** Returns the id of {@code SITE/HARDWARE/TASK}. An id needs no request. */

@@ -22,11 +22,8 @@ final class RollbackCommand extends DecisionCommand {
     @Option(
             names = "--cohort",
             paramLabel = "COHORT",
-            // An empty element is kept and refused. An empty list would mean the whole rollout.
-            split = ",(?=[^,])",
-            splitSynopsisLabel = ",",
-            description = "Roll back only these cohorts: SITE/HARDWARE/TASK or ids.")
-    List<String> cohorts = new ArrayList<>();
+            description = "Roll back only these cohorts: SITE/HARDWARE/TASK or ids. Comma-separated or repeated.")
+    List<String> cohortLists = new ArrayList<>();
 
     @Mixin
     SelectorOptions selector;
@@ -36,6 +33,9 @@ final class RollbackCommand extends DecisionCommand {
 
     @Override
     protected void execute(KoruClient client) throws InterruptedException {
+        List<String> cohorts = cohortLists.stream()
+                .flatMap(list -> FleetNames.splitCohortList(list).stream())
+                .toList();
         // The controller resolves the names, because listing the cohorts needs a majority.
         RollbackRequest body = new RollbackRequest(
                 cohorts.stream()
@@ -88,7 +88,7 @@ final class RollbackCommand extends DecisionCommand {
     /** A rollback omits the cohorts that it would leave without a model. */
     private void checkCoverage(RolloutStatus status) {
         List<String> omitted = status.omittedCohorts();
-        boolean wholeRollout = cohorts.isEmpty() && selector.findSelector().isEmpty();
+        boolean wholeRollout = cohortLists.isEmpty() && selector.findSelector().isEmpty();
         if (!omitted.isEmpty() || (wholeRollout && status.state() != RolloutState.ROLLED_BACK)) {
             output.printProgress(
                     "error: cohorts without a fallback%2$s keep model %1$s%3$s. Roll out another model, or stop them with: koru model recall %1$s --confirm"

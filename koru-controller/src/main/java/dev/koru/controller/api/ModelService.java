@@ -35,6 +35,7 @@ import dev.koru.controller.state.StoredDocuments;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.protocol.wire.ReleaseFile;
 import dev.koru.runtime.BlockingCall;
 import dev.koru.runtime.Cancellable;
 import dev.koru.security.TrustRoots;
@@ -43,6 +44,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -234,6 +236,21 @@ public final class ModelService implements ModelApi {
                         .toList());
     }
 
+    /** Another order of a release's files gives another digest, to which its verdict and its recall would not apply. */
+    private static void checkFileOrder(ControllerState state, ModelManifest manifest) {
+        if (manifest.getFilesCount() == 0
+                || Models.findIndex(state, manifest.getDigest()).isPresent()) {
+            return;
+        }
+        Set<ReleaseFile> files = Set.copyOf(manifest.getFilesList());
+        for (ModelRecord model : state.getModelsList()) {
+            if (files.equals(Set.copyOf(model.getManifest().getFilesList()))) {
+                throw ApiException.conflict("release '" + model.getManifest().getName()
+                        + "' is already registered with the same files in another order");
+            }
+        }
+    }
+
     /** A blocking step of an upload. */
     private interface UploadStep {
         void run() throws IOException;
@@ -268,7 +285,10 @@ public final class ModelService implements ModelApi {
                     .setConfirmed(request.confirm())
                     .setRegisterModel(
                             RegisterModel.newBuilder().setManifest(manifest).setBaseline(request.baseline()));
-            return requests.saveCommand(Commands.createCommand(context.actor()).setAnnounceModel(manifest))
+            return requests.readState()
+                    .thenAccept(state -> checkFileOrder(state, manifest))
+                    .thenCompose(checked -> requests.saveCommand(
+                            Commands.createCommand(context.actor()).setAnnounceModel(manifest)))
                     .thenCompose(announced -> copies.awaitMajority(manifest))
                     .thenCompose(replicated -> baselines.checkAndSave(command, state -> {}));
         }

@@ -45,11 +45,12 @@ final class WebhookSender {
 
     /** Sends {@code events} in order, and passes the index of the last one of each accepted request to {@code onAccepted}. */
     CompletableFuture<Void> sendEvents(WebhookSpec webhook, List<WebhookEvent> events, IntConsumer onAccepted) {
+        // An invalid proxy variable makes postBody throw, which must fail only this webhook's future.
+        CompletableFuture<Void> sent = CompletableFuture.allOf();
         if (webhook.format() == WebhookSpec.Format.SLACK) {
-            return postBody(webhook, Json.encode(SlackMessage.of(events)))
+            return sent.thenCompose(start -> postBody(webhook, Json.encode(SlackMessage.of(events))))
                     .thenRun(() -> onAccepted.accept(events.size() - 1));
         }
-        CompletableFuture<Void> sent = CompletableFuture.allOf();
         for (int index : IntStream.range(0, events.size()).toArray()) {
             sent = sent.thenCompose(previous -> postBody(webhook, Json.encode(events.get(index))))
                     .thenRun(() -> onAccepted.accept(index));

@@ -21,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
@@ -41,6 +42,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class WebhookDispatcherTest {
     private static final String SECRET = "0123456789abcdef";
@@ -176,6 +178,20 @@ class WebhookDispatcherTest {
                 new WebhookBatch.Notification(List.of("recall"), "summary", recall));
 
         assertThat(event.url()).isEqualTo(expectedUrl);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void invalidProxyVariableFailsOnlyTheDelivery(WebhookSpec.Format format) {
+        WebhookSender sender = new WebhookSender(new ProxySettings(Map.of("all_proxy", "socks5://localhost:1")));
+        WebhookSpec webhook =
+                new WebhookSpec("proxied", URI.create("http://receiver.invalid/events"), SECRET, format, List.of());
+        WebhookEvent event = WebhookEvent.createTest(new WebhookSource("cluster", null), "admin");
+
+        assertThat(sender.sendEvents(webhook, List.of(event), index -> {}))
+                .failsWithin(Duration.ofSeconds(30))
+                .withThrowableThat()
+                .withMessageContaining("all_proxy must have the form");
     }
 
     @Test
