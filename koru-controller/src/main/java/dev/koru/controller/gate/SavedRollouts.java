@@ -1,5 +1,6 @@
 package dev.koru.controller.gate;
 
+import dev.koru.controller.state.MoveDestinations;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Cohorts;
@@ -24,6 +25,7 @@ public final class SavedRollouts {
                         Rollouts.getTargetCohorts(rollout),
                         Cohorts.unite(rolledBack, Rollouts.getMonitoredCohorts(state, rollout))),
                 state.getInventory().getCohortRobotCountsList(),
-                Cohorts.subtract(Rollouts.getTargetCohorts(rollout), Rollouts.getCohortsWithArms(rollout)));
+                Cohorts.subtract(Rollouts.getTargetCohorts(rollout), Rollouts.getCohortsWithArms(rollout)),
+                MoveDestinations.findCohorts(state, rollout));
     }
 }

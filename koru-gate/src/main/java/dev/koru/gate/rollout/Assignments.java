@@ -71,6 +71,7 @@ final class Assignments {
     private final State[] states;
     private final WarmUpTracker warmUps;
     private final BitSet changedCohorts = new BitSet();
+    private BitSet destinationCohortIds = new BitSet();
     private IntConsumer listener = cohort -> {};
 
     Assignments(Observations observations, Records records) {
@@ -79,6 +80,11 @@ final class Assignments {
         this.records = records;
         warmUps = new WarmUpTracker(observations);
         states = layout.streamCohorts().mapToObj(cohort -> new State()).toArray(State[]::new);
+    }
+
+    /** See {@link SavedRollout#destinationCohortIds}. */
+    BitSet getDestinationCohortIds() {
+        return destinationCohortIds;
     }
 
     /** Sets the receiver of each cohort whose assignment changes. */
@@ -223,6 +229,7 @@ final class Assignments {
     }
 
     void restore(SavedRollout saved, Set<String> changedKeys) {
+        destinationCohortIds = saved.destinationCohortIds();
         BitSet reloadedRecords = new BitSet();
         IntStream.concat(
                         Records.streamKeyNumbers(changedKeys, KEY_PREFIX),

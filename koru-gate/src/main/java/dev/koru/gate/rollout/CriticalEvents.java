@@ -1,5 +1,6 @@
 package dev.koru.gate.rollout;
 
+import dev.koru.gate.count.ModelCounts;
 import dev.koru.gate.proto.CriticalEventsRecord;
 import dev.koru.gate.proto.GateSpec;
 import dev.koru.gate.proto.StageRecord;
@@ -60,6 +61,7 @@ final class CriticalEvents {
                 : events.getEventCountsMap().values().stream()
                         .mapToLong(Long::longValue)
                         .sum();
+        eventCount += context.assignments.getDestinationCohortIds().isEmpty() ? 0 : countDestinationEvents();
         if (eventCount < spec.getCount()) {
             return Optional.empty();
         }
@@ -116,11 +118,22 @@ final class CriticalEvents {
         return next == null ? record : next.build();
     }
 
+    /** These cohorts have no index in the record, so their cumulative counts are read anew each time. */
+    private long countDestinationEvents() {
+        long modelId = context.layout.getSpec().getCandidateModelId();
+        return context.assignments.getDestinationCohortIds().stream()
+                .filter(cohortId -> context.stage.isPromoted() || context.counts.isUnpromoted(cohortId, modelId))
+                .mapToLong(cohortId -> countEvents(context.counts.getCohort(cohortId).getModel(modelId), 0))
+                .sum();
+    }
+
     private long countUnreadEvents(int cohort, long readCount) {
+        return countEvents(context.observations.getCandidate(cohort), readCount);
+    }
+
+    private long countEvents(ModelCounts counts, long readCount) {
         StageRecord stage = context.stage.getRecord();
-        return context.observations
-                .getCandidate(cohort)
-                .countEventsBetween(
+        return counts.countEventsBetween(
                         spec.getMetric().getId(),
                         readCount,
                         getStartMillis(),

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 /** The state that all rules of one gate share. */
 final class RolloutContext {
     final Layout layout;
+    final FleetCounts counts;
     final Observations observations;
     final ErrorBudget budget;
     final Records records = new Records();
@@ -45,6 +46,7 @@ final class RolloutContext {
 
     RolloutContext(GatePlan plan, FleetCounts counts) {
         layout = new Layout(plan);
+        this.counts = counts;
         observations = new Observations(layout, counts);
         budget = new ErrorBudget(layout);
         baselines = new Baselines(layout);

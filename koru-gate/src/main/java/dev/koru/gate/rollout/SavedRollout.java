@@ -13,6 +13,7 @@ import java.util.Map;
  * @param excludedCohortIds cohorts that another rollout has taken, or whose old model has changed; they leave all tests
  * @param robotCounts the inventory's robots by cohort id; empty if they are those of the plan
  * @param armlessCohortIds cohorts that are known to have no arm. A change of their models clears it without a step
+ * @param destinationCohortIds cohorts outside the plan in which only robots that were moved out of it can run the candidate
  */
 public record SavedRollout(
         long stepCount,
@@ -23,7 +24,8 @@ public record SavedRollout(
         BitSet rolledBackCohortIds,
         BitSet excludedCohortIds,
         List<Integer> robotCounts,
-        BitSet armlessCohortIds) {
+        BitSet armlessCohortIds,
+        BitSet destinationCohortIds) {
     /** Creates the state of a rollout whose inventory and fallbacks do not change. */
     public SavedRollout(
             long stepCount,
@@ -42,6 +44,7 @@ public record SavedRollout(
                 rolledBackCohortIds,
                 excludedCohortIds,
                 List.of(),
+                new BitSet(),
                 new BitSet());
     }
 

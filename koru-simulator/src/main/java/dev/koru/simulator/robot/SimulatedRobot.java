@@ -145,6 +145,14 @@ public final class SimulatedRobot {
         }
     }
 
+    /** Declares that the control process has lost {@code reportCount} reports. */
+    public void submitGap(int reportCount) {
+        if (boot.isPresent()) {
+            recorder.recordProduced(reportCount);
+            boot.get().agent().submitGap(reportCount);
+        }
+    }
+
     /** Spools adjacent past reports, the last of which ends now, as a long outage would have. */
     public void submitBacklog(List<HealthReport> reports) {
         if (boot.isPresent()) {
