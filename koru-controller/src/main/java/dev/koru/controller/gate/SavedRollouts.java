@@ -1,9 +1,9 @@
 package dev.koru.controller.gate;
 
-import dev.koru.controller.state.MoveDestinations;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.MoveDestinations;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.gate.rollout.SavedRollout;
 import java.util.BitSet;

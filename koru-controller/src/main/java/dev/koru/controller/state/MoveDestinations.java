@@ -1,7 +1,7 @@
 package dev.koru.controller.state;
 
-import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.Departures;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.protocol.Stamps;
@@ -46,7 +46,8 @@ public final class MoveDestinations {
         cohortIds.andNot(targetIds);
         return cohortIds.isEmpty()
                 ? cohortIds
-                : Cohorts.subtract(cohortIds, findHolders(state, rollout.getModel().getDigest()));
+                : Cohorts.subtract(
+                        cohortIds, findHolders(state, rollout.getModel().getDigest()));
     }
 
     private static BitSet findHolders(ControllerState state, String digest) {

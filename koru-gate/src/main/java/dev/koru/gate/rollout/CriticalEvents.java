@@ -123,7 +123,8 @@ final class CriticalEvents {
         long modelId = context.layout.getSpec().getCandidateModelId();
         return context.assignments.getDestinationCohortIds().stream()
                 .filter(cohortId -> context.stage.isPromoted() || context.counts.isUnpromoted(cohortId, modelId))
-                .mapToLong(cohortId -> countEvents(context.counts.getCohort(cohortId).getModel(modelId), 0))
+                .mapToLong(cohortId ->
+                        countEvents(context.counts.getCohort(cohortId).getModel(modelId), 0))
                 .sum();
     }
 
@@ -134,12 +135,12 @@ final class CriticalEvents {
     private long countEvents(ModelCounts counts, long readCount) {
         StageRecord stage = context.stage.getRecord();
         return counts.countEventsBetween(
-                        spec.getMetric().getId(),
-                        readCount,
-                        getStartMillis(),
-                        stage.hasPromotionMillis()
-                                ? subtractOutages(stage.getPromotionMillis(), stage.getPromotionSkippedMillis())
-                                : Long.MAX_VALUE);
+                spec.getMetric().getId(),
+                readCount,
+                getStartMillis(),
+                stage.hasPromotionMillis()
+                        ? subtractOutages(stage.getPromotionMillis(), stage.getPromotionSkippedMillis())
+                        : Long.MAX_VALUE);
     }
 
     /** Counts by model outlive a rollout, so a retry finds those of the earlier attempt. Otherwise no clock needs to be trusted. */

@@ -83,7 +83,11 @@ final class EventReporter {
                 .submitReport(
                         stopped || hasSwitched
                                 ? createReport(0, 0, 0, 0)
-                                : createReport(drawEvent(TAKEOVER), drawEvent(SAFETY_STOP), drawEvent(COLLISION), drawEvent(SLIP)));
+                                : createReport(
+                                        drawEvent(TAKEOVER),
+                                        drawEvent(SAFETY_STOP),
+                                        drawEvent(COLLISION),
+                                        drawEvent(SLIP)));
     }
 
     private int drawEvent(String metric) {
@@ -95,7 +99,8 @@ final class EventReporter {
         return 1;
     }
 
-    private static HealthReport createReport(int takeoverCount, int safetyStopCount, int collisionCount, int slipCount) {
+    private static HealthReport createReport(
+            int takeoverCount, int safetyStopCount, int collisionCount, int slipCount) {
         return new HealthReport(1000, true, 0, safetyStopCount, takeoverCount, 0, 0)
                 .withReadings(List.of(
                         MetricReading.ofCount(COLLISION, collisionCount), MetricReading.ofCount(SLIP, slipCount)));

@@ -88,9 +88,9 @@ final class GateCountRun {
                 true,
                 List.of(),
                 0,
-                null,
-                null,
-                null,
+                true,
+                0L,
+                60,
                 CRITICAL_METRICS.stream()
                         .map(metric -> new RolloutSpec.CriticalEvent(metric, CRITICAL_COUNT))
                         .toList(),
@@ -101,7 +101,10 @@ final class GateCountRun {
 
     private void runFaults() {
         long endMillis = simulation.getTimeMillis() + simulation.getRandom().nextLong(30_000, 90_000);
-        new FaultSchedule(simulation, cluster, new FaultCatalog(simulation, cluster, fleet), endMillis);
+        FaultCatalog catalog = new FaultCatalog(simulation, cluster, fleet);
+        // Few random faults outlast the summaries, so that the gate depends on the spooled reports.
+        simulation.schedule(Duration.ofSeconds(28), catalog.disconnectRobot());
+        new FaultSchedule(simulation, cluster, catalog, endMillis);
         while (simulation.getTimeMillis() <= endMillis) {
             simulation.runFor(Duration.ofMillis(simulation.getRandom().nextLong(20_000)));
             try {
@@ -115,8 +118,10 @@ final class GateCountRun {
 
     private void issueRandomCommand() {
         if (simulation.getRandom().nextInt(8) == 0) {
-            int partitionCount = client.call(api -> api.cluster().getStatus()).partitions().size();
-            client.mutate((api, context) -> api.reports().splitPartitions(context, new SplitRequest(Math.min(4, 2 * partitionCount))));
+            int partitionCount =
+                    client.call(api -> api.cluster().getStatus()).partitions().size();
+            client.mutate((api, context) ->
+                    api.reports().splitPartitions(context, new SplitRequest(Math.min(4, 2 * partitionCount))));
         } else {
             InventoryImport move = fleet.drawMove();
             LOG.info("Importing {}", move.robots());
@@ -128,7 +133,9 @@ final class GateCountRun {
         simulation.runUntil(() -> reporters.stream().anyMatch(EventReporter::runsCandidate), SETTLING_TIMEOUT);
         reporters.forEach(EventReporter::pauseReports);
         simulation.runUntil(
-                () -> fleet.listRobots().stream().allMatch(robot -> robot.getRobot().isConnected() && robot.getRobot().getUnacknowledgedReportCount() == 0),
+                () -> fleet.listRobots().stream()
+                        .allMatch(robot -> robot.getRobot().isConnected()
+                                && robot.getRobot().getUnacknowledgedReportCount() == 0),
                 SETTLING_TIMEOUT);
         simulation.runFor(Duration.ofSeconds(5));
         ExactGateCounts checker = new ExactGateCounts(
@@ -136,7 +143,8 @@ final class GateCountRun {
                 client.call(api -> api.reports().getTotals(new TotalsQuery(null, true))).robots().stream()
                         .collect(Collectors.toMap(ReportTotals.RobotTotals::robotId, Function.identity())));
         List<String> failures = new ArrayList<>(checker.checkTotals(NAMED_METRICS));
-        ALL_METRICS.forEach(metric -> failures.addAll(checker.checkRobotCounts(metric, CRITICAL_METRICS.contains(metric), readRobotCounts(metric))));
+        ALL_METRICS.forEach(metric -> failures.addAll(
+                checker.checkRobotCounts(metric, CRITICAL_METRICS.contains(metric), readRobotCounts(metric))));
 
         simulation
                 .choose(reporters.stream().filter(EventReporter::runsCandidate).toList())
@@ -149,14 +157,17 @@ final class GateCountRun {
     }
 
     private Map<String, Long> readRobotCounts(String metric) {
-        return client.call(api -> api.robots().listWorstRobots(model.getName(), WorstRobotQuery.forFleet(metric))).stream()
+        return client
+                .call(api -> api.robots().listWorstRobots(model.getName(), WorstRobotQuery.forFleet(metric)))
+                .stream()
                 .collect(Collectors.toMap(WorstRobot::robotId, robot -> (long) robot.eventCount()));
     }
 
     private Evidence waitForAlarm(String metric) {
         long deadlineMillis = simulation.getTimeMillis() + SETTLING_TIMEOUT.toMillis();
         while (simulation.getTimeMillis() < deadlineMillis) {
-            Optional<Evidence> alarm = client.readLog().stream().flatMap(decision -> decision.evidence().stream())
+            Optional<Evidence> alarm = client.readLog().stream()
+                    .flatMap(decision -> decision.evidence().stream())
                     .filter(evidence -> evidence.metric().equals(metric) && "critical_event".equals(evidence.rule()))
                     .findFirst();
             if (alarm.isPresent()) {

@@ -3,6 +3,7 @@ package dev.koru.simulator.deterministic;
 import com.google.protobuf.TextFormat;
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
+import dev.koru.api.access.AuditQuery;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.report.ReportPage;
 import dev.koru.api.report.ReportQuery;
@@ -16,6 +17,7 @@ import dev.koru.simulator.history.DecisionLog;
 import dev.koru.simulator.history.ExactTimelines;
 import dev.koru.simulator.history.History;
 import dev.koru.simulator.history.HistoryChecker;
+import dev.koru.simulator.history.Interval;
 import dev.koru.simulator.wire.RobotHistory;
 import dev.koru.testkit.Simulation;
 import java.io.IOException;
@@ -32,7 +34,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One seed: a safety phase with random commands under random faults, then a liveness phase, then the history check. A {@link StaleRevertRun} with the same seed follows, and for every third seed a {@link RestoreRun}. */
+/** One seed: a safety phase with random commands under random faults, then a liveness phase, then the history check. A {@link StaleRevertRun} with the same seed follows, for every third seed a {@link RestoreRun}, and for every fifth a {@link GateCountRun}. */
 public final class SeedRun {
     private static final Logger LOG = LoggerFactory.getLogger(SeedRun.class);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
@@ -40,6 +42,7 @@ public final class SeedRun {
     private static final Duration WATCH_TIMEOUT = Duration.ofMinutes(10);
     private static final int WATCH_SEED_INTERVAL = 5;
     private static final int RESTORE_SEED_INTERVAL = 3;
+    private static final int GATE_COUNT_SEED_INTERVAL = 5;
     private static final Duration PROBE_FAULT_DURATION = Duration.ofMinutes(3);
     /** The reference clock is exact. A robot's lease is up to 60 ms longer because its own clock is slow. */
     private static final Bounds BOUNDS = Bounds.withTolerances(2, 70);
@@ -65,11 +68,14 @@ public final class SeedRun {
             SeedRun run = new SeedRun(seed);
             FaultSchedule faults = run.runSafetyPhase();
             run.runLivenessPhase();
-            List<String> revertFailures = new ArrayList<>(StaleRevertRun.runSeed(seed));
+            List<String> otherFailures = new ArrayList<>(StaleRevertRun.runSeed(seed));
             if (seed % RESTORE_SEED_INTERVAL == 0) {
-                revertFailures.addAll(RestoreRun.runSeed(seed));
+                otherFailures.addAll(RestoreRun.runSeed(seed));
             }
-            return run.checkHistory(faults, revertFailures);
+            if (seed % GATE_COUNT_SEED_INTERVAL == 0) {
+                otherFailures.addAll(GateCountRun.runSeed(seed));
+            }
+            return run.checkHistory(faults, otherFailures);
         } catch (IOException | RuntimeException | AssertionError e) {
             LOG.info("Seed {} failed", seed, e);
             return new SeedResult(seed, 0, 0, 0, 0, 0, List.of(e.toString()));
@@ -189,7 +195,7 @@ public final class SeedRun {
         return waitingNames.isEmpty();
     }
 
-    private SeedResult checkHistory(FaultSchedule faults, List<String> revertFailures) {
+    private SeedResult checkHistory(FaultSchedule faults, List<String> otherFailures) {
         long endMillis = simulation.getTimeMillis();
         var robots = fleet.listRobots().stream()
                 .map(robot -> robot.getRobot().getHistory())
@@ -211,17 +217,18 @@ public final class SeedRun {
         List<String> failures =
                 new ArrayList<>(HistoryChecker.checkHistory(history, BOUNDS).getExamples());
         if (!faults.includesWallClockJumps()) {
+            Interval window = new Interval(findUpgradeMillis(), endMillis);
             robots.forEach(robot -> failures.addAll(ExactTimelines.findMismatches(
                     robot,
                     client.call(api -> api.robots().getTimeline(new TimelineQuery(robot.getRobotName())))
                             .changes(),
                     Simulation.START_TIME,
-                    endMillis)));
+                    window)));
         }
         robots.stream()
                 .filter(robot -> failures.stream().anyMatch(failure -> failure.contains(robot.getRobotName() + " ")))
                 .forEach(SeedRun::logEvents);
-        failures.addAll(revertFailures);
+        failures.addAll(otherFailures);
         List<Decision> gateRollbacks = decisions.stream()
                 .filter(decision ->
                         DecisionLog.isRollback(decision) && decision.actor().equals(Decision.GATE_ACTOR))
@@ -251,6 +258,16 @@ public final class SeedRun {
                         .filter(decision -> decision.kind() == DecisionKind.PROBE_START)
                         .count(),
                 failures);
+    }
+
+    /** A new cluster begins at feature level 2, whose log rule misdates a timeline if a backlog arrives out of order. */
+    private long findUpgradeMillis() {
+        AuditQuery query = new AuditQuery(0, null, null, null, null, "cluster.upgrade", null, null, false);
+        return client.call(api -> api.access().listAuditEntries(query)).stream()
+                .mapToLong(entry ->
+                        Duration.between(Simulation.START_TIME, entry.savedAt()).toMillis())
+                .max()
+                .orElse(0);
     }
 
     private static void logEvents(RobotHistory robot) {

@@ -59,7 +59,11 @@ public final class ExactGateCounts {
                         .mapToDouble(MetricTotal::sum)
                         .mapToLong(Math::round)
                         .sum();
-                checkCount(robot.name() + " total of " + metric, sum, robot.eventCounts().getOrDefault(metric, 0L), lostCount)
+                checkCount(
+                                robot.name() + " total of " + metric,
+                                sum,
+                                robot.eventCounts().getOrDefault(metric, 0L),
+                                lostCount)
                         .ifPresent(failures::add);
             }
         }

@@ -17,16 +17,22 @@ public final class ExactTimelines {
 
     private ExactTimelines() {}
 
-    /** Describes each period of one model, without its margins, in which {@code changes} has another one. */
+    /** Describes each period of one model, without its margins, in which {@code changes} has another one. Only the times in {@code window} are compared. */
     public static List<String> findMismatches(
-            RobotHistory robot, List<ModelStart> changes, Instant startTime, long endMillis) {
+            RobotHistory robot, List<ModelStart> changes, Instant startTime, Interval window) {
         List<String> mismatches = new ArrayList<>();
         long modelId = 0;
         long sinceMillis = 0;
         for (RobotEvent event : robot.getEventsList()) {
             if (event.hasSwitchCompletedModelId() || event.hasSwitchStartedModelId() || event.hasAgentRunning()) {
                 if (modelId != 0) {
-                    checkPeriod(robot, modelId, new Interval(sinceMillis, event.getTimeMillis()), changes, startTime)
+                    checkPeriod(
+                                    robot,
+                                    modelId,
+                                    new Interval(sinceMillis, event.getTimeMillis()),
+                                    changes,
+                                    startTime,
+                                    window)
                             .ifPresent(mismatches::add);
                 }
                 modelId = event.getSwitchCompletedModelId();
@@ -34,18 +40,24 @@ public final class ExactTimelines {
             }
         }
         if (modelId != 0) {
-            checkPeriod(robot, modelId, new Interval(sinceMillis, endMillis), changes, startTime)
+            checkPeriod(robot, modelId, new Interval(sinceMillis, window.endMillis()), changes, startTime, window)
                     .ifPresent(mismatches::add);
         }
         return mismatches;
     }
 
     private static Optional<String> checkPeriod(
-            RobotHistory robot, long modelId, Interval period, List<ModelStart> changes, Instant startTime) {
+            RobotHistory robot,
+            long modelId,
+            Interval period,
+            List<ModelStart> changes,
+            Instant startTime,
+            Interval window) {
         return LongStream.iterate(
                         period.startMillis() + MARGIN_MILLIS,
                         millis -> millis < period.endMillis() - MARGIN_MILLIS,
                         millis -> millis + 1000)
+                .filter(millis -> millis >= window.startMillis())
                 .filter(millis -> findModelId(changes, startTime.plusMillis(millis)) != modelId)
                 .mapToObj(millis -> "%s ran model %016x in %s, but its timeline differs at %d ms: %s"
                         .formatted(robot.getRobotName(), modelId, period, millis, changes))
