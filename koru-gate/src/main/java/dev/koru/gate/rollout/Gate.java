@@ -32,6 +32,9 @@ public final class Gate implements AutoCloseable {
 
     static final String ORIGIN_KEY_SUFFIX = "/origin";
 
+    /** After a restart or an outage, the rules that hold a stage need this long to read the counts. */
+    private static final long MIN_FRESH_MILLIS = 3000;
+
     private static final long MIN_CHECK_INTERVAL_MILLIS = 250;
     private static final long MAX_CHECK_INTERVAL_MILLIS = 10_000;
 
@@ -42,6 +45,7 @@ public final class Gate implements AutoCloseable {
     private final EvidenceBuilder evidence;
     private final Probes probes;
     private final SuspicionFilter suspicionFilter;
+    private final GrossHarmConfirmation grossHarm;
     private final Stages stages;
     private final StageTests stageTests;
     private SavedRollout saved = SavedRollout.createInitial();
@@ -50,6 +54,7 @@ public final class Gate implements AutoCloseable {
     private boolean ended;
     private long nextAdvanceCheckMillis;
     private long nextPageCheckMillis;
+    private long freshSinceMillis = Long.MAX_VALUE;
 
     /**
      * Creates the gate of a rollout that has not started, and subscribes it to {@code counts}.
@@ -65,6 +70,7 @@ public final class Gate implements AutoCloseable {
         evidence = new EvidenceBuilder(context);
         probes = new Probes(context, monitors.detectors, evidence);
         suspicionFilter = new SuspicionFilter(context);
+        grossHarm = new GrossHarmConfirmation(context, probes, evidence);
         stages = new Stages(context, probes);
         stageTests = new StageTests(context, probes);
         context.layout
@@ -127,6 +133,7 @@ public final class Gate implements AutoCloseable {
         if (stepPending || ended || saved.stageIndex() < 0) {
             return Optional.empty();
         }
+        freshSinceMillis = conditions.isDataFresh() ? Math.min(freshSinceMillis, nowMillis) : Long.MAX_VALUE;
         Decision decision = new Decision(context, evidence, conditions, seed);
         actOnAlarms(decision);
         if (conditions.isDataFresh() && !decision.isFinal()) {
@@ -180,7 +187,9 @@ public final class Gate implements AutoCloseable {
         monitors.criticalEvents.forEach(events -> events.findEvidence(promotedElsewhere)
                 .ifPresent(found -> rollbacks.add(
                         GateStep.Rollback.newBuilder().setEvidence(found).build())));
-        for (Alarm alarm : context.alarms.listAlarms(sinceMillis)) {
+        List<Alarm> alarms = new ArrayList<>(grossHarm.listBlockedAlarms());
+        alarms.addAll(context.alarms.listAlarms(sinceMillis));
+        for (Alarm alarm : alarms) {
             if (!alarm.isSuspicion()
                     && context.streamEligible(alarm.scope()).findAny().isPresent()) {
                 rollbacks.add(GateStep.Rollback.newBuilder()
@@ -244,12 +253,17 @@ public final class Gate implements AutoCloseable {
             events.readChangedCohorts();
             events.findEvidence(false).ifPresent(found -> decision.rollBack(context.layout.getFleetScope(), found));
         }
+        grossHarm.runDueChecks(decision);
         List<Alarm> alarms = context.alarms.takeAlarms();
         if (!alarms.isEmpty() || suspicionFilter.hasDeferrals()) {
             alarms.stream()
                     .filter(alarm -> !alarm.isSuspicion())
                     .sorted(Comparator.comparingInt(Alarm::scope).reversed())
-                    .forEach(decision::actOnAlarm);
+                    .forEach(alarm -> {
+                        if (!grossHarm.deferAlarm(alarm, decision)) {
+                            decision.actOnAlarm(alarm);
+                        }
+                    });
             if (!decision.isFinal()) {
                 List<Alarm> suspicions = suspicionFilter.selectDue(
                         alarms.stream().filter(Alarm::isSuspicion).toList());
@@ -321,6 +335,7 @@ public final class Gate implements AutoCloseable {
     private boolean mayLeaveStage(Decision decision) {
 
         return stage.getRecord().getScored()
+                && context.getTimeMillis() - MIN_FRESH_MILLIS >= freshSinceMillis
                 && stage.getElapsedMillis() >= stage.getSchedule().getSoakMillis()
                 && decision.getConditions().advanceAllowed()
                 && !decision.hasRollback()

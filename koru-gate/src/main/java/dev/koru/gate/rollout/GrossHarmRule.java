@@ -22,6 +22,7 @@ final class GrossHarmRule {
     private static final double NULL_RATIO = 4;
     private static final int MIN_SITE_EVENT_LIMIT = 5;
     private static final int MANY_SITE_COUNT = 20;
+    private static final double LEVEL_DEVIATIONS = 1.5;
     private static final double CLOSE_SCORE = 4;
 
     private static final long PRECEDING_SECONDS = 30;
@@ -196,11 +197,7 @@ final class GrossHarmRule {
             Detector detector = detectors[index];
             if (detector.cusum.getScore() >= Cusum.THRESHOLD) {
                 if (isSudden(detector, scope, metric) && !isSharedByControls(detector, scope, metric)) {
-                    context.alarms.raiseAlarm(Alarm.ofRule(
-                            Evidence.Rule.RULE_GROSS_HARM,
-                            scope,
-                            metric,
-                            "The rate rose to several times its recent level at four or more sites."));
+                    context.alarms.raiseAlarm(createAlarm(detector, scope, metric));
                 }
                 detector.backlog.resetScore();
             }
@@ -274,13 +271,38 @@ final class GrossHarmRule {
                 .sum();
     }
 
-    private boolean isSharedByControls(Detector detector, int scope, int metric) {
+    /** Unless the rise is overwhelming, the alarm has the levels that a {@link GrossHarmConfirmation} needs. */
+    private Alarm createAlarm(Detector detector, int scope, int metric) {
+        String note = "The rate rose to several times its recent level at four or more sites.";
+        double count = countRunEvents(detector, scope, metric)[1];
+        double expectedCount = Math.max(1e-3, detector.runRate * detector.cusum.getDurationSeconds());
+        // The run was selected for its high rate, so a lower bound decides.
+        return count - LEVEL_DEVIATIONS * Math.sqrt(count)
+                        >= RiseAttribution.OVERWHELMING_RATIO * detector.level * expectedCount
+                ? Alarm.ofRule(Evidence.Rule.RULE_GROSS_HARM, scope, metric, note)
+                : new Alarm(
+                        Evidence.Rule.RULE_GROSS_HARM,
+                        scope,
+                        metric,
+                        count / expectedCount,
+                        detector.level,
+                        null,
+                        note);
+    }
+
+    /** Returns the timely events of the current run, on the old model and on the candidate. */
+    private int[] countRunEvents(Detector detector, int scope, int metric) {
         int[] counts = new int[2];
         context.eventLog.visitEvents(
                 metric,
                 context.getTimeMillis() - Math.round(1000 * detector.cusum.getDurationSeconds()),
                 (timeMillis, cohort, flags) -> counts[flags & EventLog.ON_CANDIDATE] +=
                         (flags & EventLog.TIMELY) != 0 && layout.isMember(cohort, scope) ? 1 : 0);
+        return counts;
+    }
+
+    private boolean isSharedByControls(Detector detector, int scope, int metric) {
+        int[] counts = countRunEvents(detector, scope, metric);
         double controlRate = sumUsualRates(scope, metric) - detector.runRate;
         // A few cohorts on the old model are no controls: at 100%, they are there because they were suspected.
         return controlRate >= detector.runRate / 10

@@ -15,6 +15,7 @@ import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -252,6 +253,30 @@ class UntestedStageTest {
 
         fleet.gate.setConditions(new Conditions(0, true, false, false, Set.of()));
         fleet.awaitPromotion(Duration.ofHours(30));
+    }
+
+    @Test
+    void readsTheFirstCountsAfterARestartBeforeItPassesAStage() {
+        fleet.start(createStagedSpec(createStage(0.25)));
+        int lostId = fleet.listCandidateCohortIds().get(0);
+        fleet.gate.setAdvanceAllowed(false);
+        fleet.runFor(Duration.ofMinutes(40));
+        fleet.setBehavior(robot -> robot.reporting = robot.cohort.id() != lostId);
+        fleet.runFor(Duration.ofMinutes(1));
+        assertThat(fleet.listHoldKinds()).containsExactly(GateHold.Kind.KIND_COHORT_LOST);
+
+        FleetCounts counts = new FleetCounts();
+        Gate restarted = new Gate(fleet.gate.getPlan(), counts, fleet.nowMillis);
+        restarted.restore(fleet.gate.getSaved(), fleet.nowMillis);
+        restarted.observe(fleet.nowMillis);
+        counts.applyUpdate(0, fleet.gate.getSummaries().createUpdate(0), fleet.nowMillis);
+        for (long delayMillis = 50; delayMillis < 5000; delayMillis += 50) {
+            long nowMillis = fleet.nowMillis + delayMillis;
+            assertThat(restarted.decide(nowMillis, new Conditions(0, true, false, false, Set.of()), 1))
+                    .map(GateStep::hasAdvance)
+                    .isNotEqualTo(Optional.of(true));
+            restarted.restore(fleet.gate.getSaved(), nowMillis);
+        }
     }
 
     private boolean hasPassedFirstStage() {

@@ -13,6 +13,17 @@ class GateRegressionTest {
     }
 
     @Test
+    void surgeAfterThePromotionRarelyRollsBack() {
+        assertThat(SeededTrials.listViolatingSeeds("regressions/fleet-surge", 40, 2, TrialResult::hasFalseRollback))
+                .hasSizeLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void tenfoldHarmInAQuietCohortRarelyEscapes() {
+        assertAtMostEscapes("quiet-cohort-x10", 24, 3);
+    }
+
+    @Test
     void lostWorkingTimeAtOneSiteDoesNotEscape() {
         assertAtMostEscapes("site-idle", 10, 0);
     }

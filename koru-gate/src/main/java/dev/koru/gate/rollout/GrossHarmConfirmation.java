@@ -1,0 +1,165 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.protocol.wire.Evidence;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Separates gross harm from an unrelated surge when there are no controls. A probe of the fleet takes the robots off the candidate as
+ * soon as a rollback would. The rollback follows unless the surge continues on the old model for a minute.
+ *
+ * <p>Only the leader has this state. A successor still has the alarm, cannot start a second probe, and therefore rolls back.
+ */
+final class GrossHarmConfirmation {
+    private static final long TIMEOUT_MILLIS = 60_000;
+    private static final long CHECK_INTERVAL_MILLIS = 250;
+    private static final long MAX_BLOCKED_MILLIS = 1000;
+
+    // The two hypotheses about the old model's rate, as shares of the rate that raised the alarm.
+    private static final double CONTINUED_SHARE = 0.5;
+    private static final double ENDED_SHARE = 1.0 / 6;
+
+    /** The log likelihood ratio that shows the end of the rise. */
+    private static final double MIN_EVIDENCE = 4.5;
+
+    /** The least ratio of gross harm. The debounce soon hides much of a larger one, so after UNSATURATED_MILLIS this one is tested. */
+    private static final double MIN_RATIO = 8;
+
+    private static final long UNSATURATED_MILLIS = 10_000;
+
+    /** At the timeout, the rise must have continued in this window. */
+    private static final long FINAL_WINDOW_MILLIS = 20_000;
+
+    private final RolloutContext context;
+    private final Probes probes;
+    private final EvidenceBuilder evidence;
+
+    /** The first alarm of each metric, with its evidence from before the switch. */
+    private final Map<Alarm, Evidence> alarms = new LinkedHashMap<>();
+
+    private long startMillis;
+    private long nextCheckMillis;
+
+    GrossHarmConfirmation(RolloutContext context, Probes probes, EvidenceBuilder evidence) {
+        this.evidence = evidence;
+        this.context = context;
+        this.probes = probes;
+    }
+
+    /**
+     * Returns whether a probe has taken the place of the rollback for {@code alarm}, for now. The counts of a {@link GrossHarmRule}'s
+     * alarm are its scope's level during and before the rise.
+     */
+    boolean deferAlarm(Alarm alarm, Decision decision) {
+        // The alarm of a flood or an overwhelming rise has no ratio.
+        if (alarm.rule() != Evidence.Rule.RULE_GROSS_HARM
+                || alarm.getRatio() == 1
+                || context.layout.isAvailability(alarm.metric())
+                || !context.stage.getSchedule().isLast()
+                || decision.isFinal()
+                || ((alarms.isEmpty() || hasExpired()) && !startProbe(alarm, decision))) {
+            return false;
+        }
+        if (alarms.keySet().stream().noneMatch(known -> known.metric() == alarm.metric())) {
+            alarms.put(alarm, evidence.describeAlarm(alarm));
+        }
+        return true;
+    }
+
+    void runDueChecks(Decision decision) {
+        long nowMillis = context.getTimeMillis();
+        if (hasExpired()) {
+            alarms.clear();
+        }
+        if (alarms.isEmpty() || nowMillis < nextCheckMillis) {
+            return;
+        }
+        nextCheckMillis = nowMillis + CHECK_INTERVAL_MILLIS;
+        boolean timedOut = nowMillis - startMillis >= TIMEOUT_MILLIS;
+        // The alarms stay until the rollback is saved, which ends this gate.
+        List<Alarm> confirmed = alarms.keySet().stream()
+                .filter(alarm -> timedOut
+                        ? !decision.getConditions().isDataFresh()
+                                || computeEvidence(alarm, nowMillis - FINAL_WINDOW_MILLIS) <= 0
+                        : computeEvidence(alarm, startMillis) <= -MIN_EVIDENCE)
+                .toList();
+        confirmed.forEach(alarm -> decision.rollBack(alarm.scope(), Objects.requireNonNull(alarms.get(alarm))));
+        if (timedOut && !decision.isFinal()) {
+            alarms.clear();
+        }
+    }
+
+    /** Returns the deferred alarms if this replica has been unable to save a step, which a probe needs and a rollback does not. */
+    List<Alarm> listBlockedAlarms() {
+        return hasExpired() || context.getTimeMillis() - nextCheckMillis < MAX_BLOCKED_MILLIS
+                ? List.of()
+                : List.copyOf(alarms.keySet());
+    }
+
+    /** Returns whether this replica has lost its leadership before the verdict. */
+    private boolean hasExpired() {
+        return context.getTimeMillis() - startMillis > 2 * TIMEOUT_MILLIS;
+    }
+
+    private boolean startProbe(Alarm alarm, Decision decision) {
+        int fleet = context.layout.getFleetScope();
+        if (!context.canSwitchBack()
+                || probes.getProbes().stream().anyMatch(probe -> isFleetProbe(probe) && !probe.state.getMild())
+                || !context.streamEligible(fleet).allMatch(decision::canRedraw)) {
+            return false;
+        }
+        probes.startProbes(
+                List.of(Alarm.ofSuspicion(fleet, alarm.metric(), Math.max(MIN_RATIO, alarm.getRatio()), 1)), decision);
+        alarms.clear();
+        startMillis = context.getTimeMillis();
+        nextCheckMillis = startMillis;
+        // Interpolation from an earlier sample would misplace the working time on the old model.
+        context.workLog.recordSample(1);
+        return probes.getProbes().stream()
+                .filter(probe -> isFleetProbe(probe) && probe.state.getStartMillis() == startMillis)
+                .findAny()
+                .map(this::revertAllCohorts)
+                .isPresent();
+    }
+
+    private boolean isFleetProbe(Probe probe) {
+        return probe instanceof IncidentProbe && probe.state.getScope() == context.layout.getFleetScope();
+    }
+
+    /** Includes the cohorts that a probe would leave untouched, and postpones its first draw until the verdict. */
+    private Probe revertAllCohorts(Probe probe) {
+        probe.streamCohorts().forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
+        probe.state.setNextDrawMillis(startMillis + TIMEOUT_MILLIS + CHECK_INTERVAL_MILLIS);
+        if (probe.state.getLongWashoutMillis() == 0) {
+            probe.state.clearSampleSize();
+        }
+        probe.saveState();
+        return probe;
+    }
+
+    /** Returns the log likelihood ratio of a rise that continues on the old model since {@code sinceMillis}, to one that has ended. */
+    private double computeEvidence(Alarm alarm, long sinceMillis) {
+        int[] count = new int[1];
+        context.eventLog.visitEvents(
+                alarm.metric(),
+                sinceMillis,
+                (timeMillis, cohort, flags) ->
+                        count[0] += (flags & (EventLog.COUNTED | EventLog.ON_CANDIDATE)) == EventLog.COUNTED
+                                        && context.layout.isMember(cohort, alarm.scope())
+                                ? 1
+                                : 0);
+        WorkLog.Interval interval = context.workLog.getInterval(sinceMillis);
+        double expectedCount = alarm.expectedCount()
+                * Arrays.stream(context.layout.getMembers(alarm.scope()))
+                        .mapToDouble(cohort -> context.offsets.getRate(alarm.metric(), cohort)
+                                * interval.getModelSeconds(cohort, false))
+                        .sum();
+        double ratio = context.getTimeMillis() - startMillis < UNSATURATED_MILLIS
+                ? Math.max(MIN_RATIO, alarm.getRatio())
+                : MIN_RATIO;
+        return new ArmCounts(count[0], expectedCount).computeEvidence(CONTINUED_SHARE * ratio, ENDED_SHARE * ratio);
+    }
+}
