@@ -10,6 +10,6 @@
 
 **Test.** `WatchEscapesTest.revertsALeakAtOneSiteOnlyIfTheOldModelLacksIt`.
 
-**Failed first.** Forgetting a site's rises when its probe started kept a fleet-wide leak in site probes, which `ProbesTest` showed. A short washout also erased the record, and a narrower probe kept its cohorts: 14 of 20 trials escaped, against 6 without that.
+**Failed first.** Forgetting a site's rises when its probe started kept a fleet-wide leak in site probes, which `ProbesTest` showed. A short washout also erased the record, and a narrower probe kept its cohorts: 14 of 20 trials escaped, against 6 without that. The next version made a fleet-wide leak of 12 hours escape in 14 of 20 trials, against 3 before it: a probe of a mild rise restarted the oldest cohorts, and the shortest recorded age was too short a washout. Such a probe now spares the oldest quarter, and the washout is the median age.
 
 **Remains.** A pair of cohorts gives at most one bit per period, and a period must outlast the leak. Six cohorts and a leak of 6 hours therefore need a day or more after the second rise. Comparing restarted cohorts with running ones is faster, but [rolls back a good model](../watch-escapes.md#leaks) if both models leak.

@@ -63,10 +63,10 @@ final class AgedCohorts {
                 .sum();
     }
 
-    static long computeMedianAgeMillis(RolloutContext context, int[] cohorts) {
+    static long computeAgeMillis(RolloutContext context, int[] cohorts, double quantile) {
         return IntStream.of(cohorts)
                 .mapToLong(context.assignments::getMillisSinceSwitch)
                 .sorted()
-                .toArray()[cohorts.length / 2];
+                .toArray()[(int) (quantile * cohorts.length)];
     }
 }

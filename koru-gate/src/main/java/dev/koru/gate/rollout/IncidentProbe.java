@@ -100,6 +100,9 @@ final class IncidentProbe extends Probe {
     /** A probe with more harm progress keeps its cohorts when a wider scope is probed for a leak. */
     private static final double MAX_YIELDING_PROGRESS = 0.3;
 
+    /** The oldest cohorts of a scope are those in which a leak can have caused its rise. */
+    private static final double START_AGE_QUANTILE = 0.8;
+
     private static final double MAX_COUNT_OVER_EXPECTED = 3;
 
     private static final double SATURATED_RECOUNT_SHARE = 0.3;
@@ -119,8 +122,8 @@ final class IncidentProbe extends Probe {
                 .addAllExpectedCounts(zeros)
                 .addAllOldObservedCounts(zeros)
                 .addAllOldExpectedCounts(zeros)
-                .setStartAgeMillis(AgedCohorts.computeMedianAgeMillis(
-                        context, streamCohorts().toArray()));
+                .setStartAgeMillis(
+                        AgedCohorts.computeAgeMillis(context, streamCohorts().toArray(), START_AGE_QUANTILE));
         if (!state.getMild()) {
             planWashout(decision);
         }
@@ -532,7 +535,7 @@ final class IncidentProbe extends Probe {
         }
         OffsetRecord.Builder offset = getOffset().toBuilder().clearFactors().clearRiseAgeMillis();
         if (cleared && computeAgeEvidence() >= AgedCohorts.MIN_EVIDENCE) {
-            offset.setRiseAgeMillis(AgedCohorts.computeMedianAgeMillis(context, listAgedCohorts()));
+            offset.setRiseAgeMillis(AgedCohorts.computeAgeMillis(context, listAgedCohorts(), 0.5));
             context.alarms.raiseAlarm(
                     Alarm.ofSuspicion(state.getScope(), state.getMetric(), state.getSuspectedRatio(), 1));
         } else if (cleared && state.getLongWashoutMillis() == 0 && !isRecurrence() && offset.getClearCount() == 0) {
@@ -554,7 +557,7 @@ final class IncidentProbe extends Probe {
                     .setClearCount(offset.getClearCount() + 1);
         }
         context.offsets.setOffset(state.getScope(), offset.build());
-        if (cleared && hasRiseEnded()) {
+        if (cleared && offset.getRiseAgeMillis() == 0 && hasRiseEnded()) {
             LeakSuspicion.recordEndedRise(context, state);
         } else if (hasAwaitedAge()) {
             LeakSuspicion.forgetRises(context, state.getScope(), state.getMetric());

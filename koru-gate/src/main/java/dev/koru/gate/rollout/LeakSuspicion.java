@@ -81,13 +81,19 @@ final class LeakSuspicion {
         int[] parts = listParts(context, scope, metric);
         BitSet coveredCohorts = new BitSet();
         int riseCount = 0;
-        long ageMillis = Long.MAX_VALUE;
         for (int part : parts) {
             EndedRise rise = findRecentRise(context, part, metric).orElseThrow();
             context.streamEligible(part).forEach(coveredCohorts::set);
             riseCount += rise.getCount();
-            ageMillis = Math.min(ageMillis, rise.getAgeMillis());
         }
+        // The lower median, because a chance alarm can have any age.
+        long ageMillis = Arrays.stream(parts)
+                .mapToLong(part ->
+                        findRecentRise(context, part, metric).orElseThrow().getAgeMillis())
+                .sorted()
+                .skip(Math.max(0, parts.length - 1) / 2)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
         boolean repeated = !layout.isCohort(scope) && parts.length == 1 && parts[0] == scope;
         if (riseCount < (repeated ? MIN_REPEATED_RISE_COUNT : MIN_RISE_COUNT)
                 || 2L * coveredCohorts.cardinality()

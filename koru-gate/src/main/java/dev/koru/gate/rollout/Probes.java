@@ -216,10 +216,15 @@ final class Probes {
         });
     }
 
-    /** The detectors do not see probed cohorts, so a probe that can take hours leaves them some. */
-    private static int[] selectMildSample(int[] cohorts, Decision decision) {
-        return Draw.shuffleValues(cohorts, decision.getRandom()).stream()
-                .limit(Math.min(MAX_MILD_COHORT_COUNT, cohorts.length - cohorts.length / 4))
+    /** The detectors do not see probed cohorts, so a probe that can take hours leaves them some: the oldest, in which a leak shows first. */
+    private int[] selectMildSample(int[] cohorts, Decision decision) {
+        int[] younger = Draw.shuffleValues(cohorts, decision.getRandom()).stream()
+                .sorted(Comparator.comparingLong(assignments::getMillisSinceSwitch))
+                .limit(cohorts.length - cohorts.length / 4)
+                .mapToInt(Integer::intValue)
+                .toArray();
+        return Draw.shuffleValues(younger, decision.getRandom()).stream()
+                .limit(MAX_MILD_COHORT_COUNT)
                 .mapToInt(Integer::intValue)
                 .toArray();
     }

@@ -49,6 +49,23 @@ class WatchEscapesTest {
     }
 
     @Test
+    void probeOfAMildRiseRestartsNoneOfTheOldestCohorts() {
+        SimulatedFleet staged = new SimulatedFleet(6, 4);
+        staged.importHistory(age -> 1);
+        staged.start(createSpec(0.2));
+        List<Integer> oldestIds = staged.listCandidateCohortIds();
+        staged.runFor(Duration.ofMinutes(1));
+        staged.gate.forceAdvance();
+
+        staged.setBehavior(robot -> robot.takeoverFactor = 1.4);
+        staged.awaitNotice(Kind.KIND_PROBE_STARTED, Duration.ofHours(3));
+
+        assertThat(staged.listNotices(Kind.KIND_PROBE_STARTED).get(0).getCohortIdsList())
+                .hasSize(27)
+                .doesNotContainAnyElementsOf(oldestIds);
+    }
+
+    @Test
     void largeRiseEndsTheProbeOfAMildOne() {
         fleet.setBehavior(robot -> robot.takeoverFactor = 1.5);
         fleet.runUntil(() -> !listProbeStarts("takeover").isEmpty(), Duration.ofHours(3));
