@@ -35,6 +35,7 @@ public final class CohortCounts {
 
     private Subscription[] subscriptions = new Subscription[0];
     private @Nullable RobotCounter robotCounter;
+    private int publishedDeferredSilenceCount;
     private boolean known;
     private long generation;
     private long evictionVersion;
@@ -72,6 +73,11 @@ public final class CohortCounts {
 
     public CohortStops getStops() {
         return stops;
+    }
+
+    /** Returns the working robots that timed out during a failure of the cluster, and are silent unless they return soon. */
+    public int countDeferredSilences() {
+        return robotCounter == null ? publishedDeferredSilenceCount : robotCounter.countDeferredSilences();
     }
 
     public RecentTotals getRecentTotals() {
@@ -277,6 +283,7 @@ public final class CohortCounts {
         sums.writeRow(row);
         if (withFloods) {
             stops.writeRow(row, sinceVersion);
+            row.setDeferredSilenceCount(countDeferredSilences());
         }
         return row.build();
     }
@@ -331,6 +338,7 @@ public final class CohortCounts {
                     model.modelId,
                     announces ? backlogSeconds - gapSeconds * model.getRobotCount(RobotGauge.WORKING) : 0);
         }
+        publishedDeferredSilenceCount = row.getDeferredSilenceCount();
         sums.applyRow(row, known, fleet.getTimeMillis());
         if (row.hasStops()) {
             stops.applyRow(row.getStops(), clockOffsetMillis);

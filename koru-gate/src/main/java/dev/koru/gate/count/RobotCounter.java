@@ -7,4 +7,7 @@ interface RobotCounter {
 
     /** See {@link CohortCounts#countFloodingRobots}. */
     int countFloodingRobots(int metricId, long modelId, long nowMillis);
+
+    /** See {@link CohortCounts#countDeferredSilences}. */
+    int countDeferredSilences();
 }

@@ -110,6 +110,15 @@ final class TrackedCohort implements RobotCounter {
     }
 
     @Override
+    public int countDeferredSilences() {
+        int count = 0;
+        for (TrackedRobot robot : robots) {
+            count += robot.silenceDeferred ? 1 : 0;
+        }
+        return count;
+    }
+
+    @Override
     public int countFloodingRobots(int metricId, long modelId, long nowMillis) {
         int count = 0;
         for (TrackedRobot robot : robots) {

@@ -1,5 +1,6 @@
 package dev.koru.gate.rollout;
 
+import dev.koru.gate.count.CohortCounts;
 import dev.koru.gate.count.MetricSums;
 import dev.koru.gate.count.RobotGauge;
 import dev.koru.gate.design.Layout;
@@ -98,6 +99,7 @@ final class Holds {
                 Kind.KIND_COHORT_LOST,
                 "Canary cohorts are silent while the rest of their sites report",
                 monitors.silenceRule.listUnexplainedLosses());
+        checkDeferredSilences();
         checkStatedLimits();
         checkMetricsArrive();
         checkCandidateRuns();
@@ -173,6 +175,20 @@ final class Holds {
                 && (schedule.isNarrow()
                         ? delayMillis <= 2 * getPlannedMillis()
                         : delayMillis <= getPlannedMillis() && probe.getElapsedMillis() < MAX_WIDE_STAGE_PROBE_MILLIS);
+    }
+
+    /** The silence rule sees these robots only once the cluster has given them time to reconnect. */
+    private void checkDeferredSilences() {
+        addCohortHold(
+                Kind.KIND_COHORT_LOST,
+                "Canary cohorts have not reported since a failure of a node",
+                layout.streamCohorts()
+                        .filter(context.assignments::isOnCandidate)
+                        .filter(cohort -> {
+                            CohortCounts counts = context.observations.getCohort(cohort);
+                            return counts.countDeferredSilences() > counts.getRobotCount(RobotGauge.REPORTING);
+                        })
+                        .toArray());
     }
 
     private void checkStatedLimits() {

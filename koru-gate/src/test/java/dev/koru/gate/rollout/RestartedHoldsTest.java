@@ -109,6 +109,25 @@ class RestartedHoldsTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsForACanaryThatWentSilentDuringAFailureOfANode(boolean returns) {
+        SimulatedFleet fleet = new SimulatedFleet(4, 1);
+        fleet.start(createStagedSpec(0.25, SOAK));
+        int lostId = fleet.listCandidateCohortIds().get(0);
+        fleet.gate.setAdvanceAllowed(false);
+        fleet.runFor(Duration.ofMinutes(40));
+        fleet.gate.getSummaries().maskSilence(fleet.nowMillis + 20_000);
+        fleet.setBehavior(robot -> robot.reporting = robot.cohort.id() != lostId);
+        fleet.runFor(Duration.ofSeconds(13));
+        assertThat(fleet.listHoldKinds()).containsExactly(GateHold.Kind.KIND_COHORT_LOST);
+
+        fleet.setBehavior(robot -> robot.reporting = returns || robot.cohort.id() != lostId);
+        fleet.gate.setAdvanceAllowed(true);
+        fleet.runFor(Duration.ofMinutes(1));
+        assertThat(fleet.gate.getSaved().stageIndex()).isEqualTo(returns ? 1 : 0);
+    }
+
     @Test
     void keepsTheWarmUpsOfLateRobots() {
         SimulatedFleet fleet = new SimulatedFleet(4, 1);
