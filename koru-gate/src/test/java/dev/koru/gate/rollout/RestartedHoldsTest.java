@@ -70,10 +70,10 @@ class RestartedHoldsTest {
     }
 
     @Test
-    void looksAgainAtAValueOnceItsCountsHaveArrived() {
+    void looksAgainAtTheWorkingShareOnceItsCountsHaveArrived() {
         SimulatedFleet fleet = new SimulatedFleet(4, 1);
-        fleet.setBehavior(robot -> robot.cycleTime = robot.onCandidate ? 50 : 0);
-        fleet.start(createStagedSpec(0.25, SOAK).setProbesOff(true));
+        fleet.setBehavior(robot -> robot.working &= !robot.onCandidate || (fleet.nowMillis / 1000 + robot.robotId) % 5 < 3);
+        fleet.start(createStagedSpec(0.25, SOAK).clearMetrics().addAllMetrics(BuiltInMetrics.ALL).setProbesOff(true));
         fleet.runFor(Duration.ofMinutes(40));
         assertThat(fleet.listHoldKinds()).containsExactly(GateHold.Kind.KIND_INSUFFICIENT_EVIDENCE);
 
@@ -84,7 +84,7 @@ class RestartedHoldsTest {
                 update.toBuilder()
                         .clearCohorts()
                         .addAllCohorts(update.getCohortsList().stream()
-                                .filter(row -> fleet.gate.isOnCandidate(row.getCohortId()))
+                                .filter(row -> !fleet.gate.isOnCandidate(row.getCohortId()))
                                 .toList())
                         .build(),
                 fleet.nowMillis);
