@@ -72,8 +72,12 @@ class RestartedHoldsTest {
     @Test
     void looksAgainAtTheWorkingShareOnceItsCountsHaveArrived() {
         SimulatedFleet fleet = new SimulatedFleet(4, 1);
-        fleet.setBehavior(robot -> robot.working &= !robot.onCandidate || (fleet.nowMillis / 1000 + robot.robotId) % 5 < 3);
-        fleet.start(createStagedSpec(0.25, SOAK).clearMetrics().addAllMetrics(BuiltInMetrics.ALL).setProbesOff(true));
+        fleet.setBehavior(
+                robot -> robot.working &= !robot.onCandidate || (fleet.nowMillis / 1000 + robot.robotId) % 5 < 3);
+        fleet.start(createStagedSpec(0.25, SOAK)
+                .clearMetrics()
+                .addAllMetrics(BuiltInMetrics.ALL)
+                .setProbesOff(true));
         fleet.runFor(Duration.ofMinutes(40));
         assertThat(fleet.listHoldKinds()).containsExactly(GateHold.Kind.KIND_INSUFFICIENT_EVIDENCE);
 
