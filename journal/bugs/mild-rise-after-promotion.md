@@ -12,4 +12,6 @@
 
 **Failed first.** A bound of one nat per window cut off most of the signal at 2,000 robots: 9 of 20 trials escaped, against 5 with a bound of 1.5 standard deviations. A low level of one other metric was taken for a quiet shift, so a model that removed most takeovers was probed. Trouble at one site and in small classes started probes of good models for hours, so half of a rise must now remain without its worst site.
 
+**Rare metrics.** A pooled probe also bets on counts that are capped near their expected values, so that one obstruction cannot decide it. That gained little: collisions x10 at 2,000 robots escaped in 5 of 20 trials, against 6 before, and x5 at 500 robots in 16, against 17. Obstructions cause most of those events, and the harm adds about 200 in two days.
+
 **Remains.** An event of a randomized comparison carries about (ln r)² / 8 nats for a ratio r, and a rollback needs about 10. For x1.35 that is 900 events, or over an hour of a fleet of 2,000 robots with 0.5 an hour, after a detection that needs about as many. `GateKnownIssuesTest` keeps the cases whose 6 hours can be too short.
