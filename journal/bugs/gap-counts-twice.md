@@ -12,5 +12,4 @@ partition deduplicates it like any block, and the agent needs no further state.
 **Test.** `ReportSpoolTest.gapOfAClientKeepsItsNumbersAcrossRestarts`, `AgentDaemonTest`, and
 `test_gap_keeps_its_offset_until_it_is_confirmed` of both clients.
 
-**Cost.** A partition keeps one more boot for each run of a client that had a gap. Earlier agents refuse the new fields, so agents are
-upgraded before clients.
+**Cost.** A partition keeps one more boot for each run of a client that had a gap.

@@ -9,15 +9,16 @@ model that was never loaded.
 
 **Fix.** After a late failure, the agent reverts and runs `activate` for the known-good model with the *expired* deadline. That
 result does not depend on the timing of a safe point: a hook that checks the deadline must decline. If the code differs from the failure's,
-the model has failed, and the gate is told. If it is the same, the attempt is neither a crash nor a success, and is repeated with a backoff.
+the model has failed, and the gate is told. If it is the same, the attempt is repeated with a backoff, and
+[a comparison with the known-good model](hook-hides-load-failure.md) decides.
 
 **Rejected rules.**
 
 - Ignoring all late failures would hide the crashes of every hook that takes over a second.
 - Counting only the Nth late failure rolls back the good model later.
-- A control run with a fresh deadline only halves the false crashes, because the next safe point is independent of the last.
+- One control run with a fresh deadline only halves the false crashes, because the next safe point is independent of the last.
 
-**Limit.** A hook that both declines and fails with one code after the deadline gives the same observation in two cases that need
+**Limit.** A hook that misses most deadlines, and both declines and fails with one code, gives the same observation in two cases that need
 opposite answers. Its robot stays on the known-good model. The stage holds if under half of the canaries, or 80% in the last stage, reach the candidate.
 
 **Test.** `HookSwitchTest.exitWithOneAfterTheGrantDeadlineIsAFailureUnlessTheHookDeclinesWithOne`.

@@ -106,13 +106,16 @@ static bool send_number(koru_connection *connection, const char *type, const cha
 }
 
 static void send_gap(koru_connection *connection, double report_count) {
-    cJSON *message = koru_create_message("gap");
-    require_allocation(cJSON_AddNumberToObject(message, "report_count", report_count));
+    if (report_count <= 0) {
+        return;
+    }
+    cJSON *message = koru_create_message("gap_id");
     require_allocation(cJSON_AddStringToObject(message, "client_id", connection->client_id));
     require_allocation(
         cJSON_AddNumberToObject(message, "offset", connection->gap_offset + connection->declared_report_count));
     connection->declared_report_count += report_count;
     koru_send_message(connection, message);
+    send_number(connection, "gap", "report_count", report_count);
 }
 
 /* The next agent reads the gaps in this directory. */
@@ -159,9 +162,6 @@ static void open_connection(koru_connection *connection) {
     connection->received.size = connection->unsent.size = 0;
     connection->saved_report_count = connection->declared_report_count = 0;
     koru_open_socket(&connection->socket, connection->socket_path);
-    if (connection->unconfirmed_report_count > 0) {
-        send_gap(connection, connection->unconfirmed_report_count);
-    }
 }
 
 static void flush_queue(koru_connection *connection) {
@@ -195,12 +195,13 @@ void koru_destroy_connection(koru_connection *connection) {
     }
     if (!connection->socket.open && connection->unconfirmed_report_count > 0) {
         open_connection(connection);
+        send_gap(connection, connection->unconfirmed_report_count);
     }
     flush_queue(connection);
     int report_count = truncate_queue(&connection->unsent);
     if (!connection->socket.open && connection->unconfirmed_report_count > 0) {
         create_gap_file(connection);
-    } else if (report_count > 0) {
+    } else {
         send_gap(connection, report_count);
     }
     send_detach(connection);
@@ -225,10 +226,16 @@ bool koru_try_attach(koru_connection *connection) {
     }
     connection->next_attempt_millis = now_millis + RECONNECT_DELAY_MILLIS;
     connection->attached = connection->attach_refused = false;
-    if (!connection->socket.open) {
+    bool is_new_connection = !connection->socket.open;
+    if (is_new_connection) {
         open_connection(connection);
     }
-    return send_number(connection, "attach", "version", PROTOCOL_VERSION);
+    send_number(connection, "attach", "version", PROTOCOL_VERSION);
+    if (is_new_connection) {
+        /* Before the answer to attach, an earlier agent's refusal of gap_id would look like it. */
+        send_gap(connection, connection->unconfirmed_report_count);
+    }
+    return connection->socket.open;
 }
 
 bool koru_send_message(koru_connection *connection, cJSON *message) {
@@ -254,7 +261,7 @@ static void handle_message(koru_connection *connection, const cJSON *message) {
         double report_count = cJSON_GetNumberValue(cJSON_GetObjectItem(message, "report_count"));
         connection->unconfirmed_report_count -= report_count - connection->saved_report_count;
         connection->saved_report_count = report_count;
-        /* The gap is the first request, so every confirmation covers it. */
+        /* The gap precedes all reports, so every confirmation covers it. */
         connection->gap_offset += connection->declared_report_count;
         connection->declared_report_count = 0;
     } else if (koru_has_type(message, "error") && !connection->attached) {

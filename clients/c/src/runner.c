@@ -115,6 +115,7 @@ koru_runner *koru_create_runner(const char *socket_path, const koru_callbacks *c
     }
     koru_runner *runner = require_allocation(calloc(1, sizeof *runner));
     runner->callbacks = *callbacks;
+    runner->next_idle_poll_millis = INT64_MAX;
     runner->connection = koru_create_connection(socket_path, &runner->callbacks);
     runner->loader = (koru_loader){.callbacks = &runner->callbacks, .connection = runner->connection};
     return runner;
@@ -137,8 +138,8 @@ bool koru_is_revert_due(koru_runner *runner) {
 
 bool koru_send_report(koru_runner *runner, const koru_report *report) {
     bool sent = koru_send_message(runner->connection, koru_create_report_message(report));
-    /* An idle robot may only report, and the agent counts a load that never starts as a crash. */
-    if (sent && get_boot_time_millis() >= runner->next_idle_poll_millis) {
+    /* An idle robot may only report, and must still reconnect and start its loads. */
+    if (get_boot_time_millis() >= runner->next_idle_poll_millis) {
         process_messages(runner, 0);
     }
     return sent;

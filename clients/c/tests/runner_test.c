@@ -185,8 +185,14 @@ static void test_gap_keeps_its_offset_until_it_is_confirmed(koru_runner *runner,
         char stream[4096] = "";
         int report_count, offset;
         assert(recv(agent, stream, sizeof stream - 1, 0) > 0);
-        assert(sscanf(stream, "{\"type\":\"gap\",\"report_count\":%d,\"client_id\":\"%*16[0-9a-f]\",\"offset\":%d",
-                      &report_count, &offset) == 2);
+        char last_character = 0;
+        assert(sscanf(stream,
+                      "{\"type\":\"attach\",\"version\":2}\n"
+                      "{\"type\":\"gap_id\",\"client_id\":\"%*16[0-9a-f]\",\"offset\":%d}\n"
+                      "{\"type\":\"gap\",\"report_count\":%d%c",
+                      &offset, &report_count, &last_character) == 3);
+        /* Agents of earlier releases refuse a gap that has any other field. */
+        assert(last_character == '}');
         assert(report_count == expected_gaps[index][0] && offset == expected_gaps[index][1]);
         if (index == 1) {
             dprintf(agent, "{\"type\":\"saved\",\"report_count\":2}\n");
@@ -204,6 +210,15 @@ static void test_robot_that_only_reports_still_loads(koru_runner *runner, int ag
     }
     koru_close_runner(runner);
     close(agent);
+}
+
+static void test_robot_that_only_reports_reconnects(koru_runner *runner, int server) {
+    close(accept_connection(runner, server));
+    while (!koru_send_report(runner, &(koru_report){.interval_millis = 100})) {
+        usleep(100000);
+    }
+    koru_close_runner(runner);
+    close(accept(server, NULL, NULL));
 }
 
 static void test_forked_worker_declares_no_gap(koru_runner *runner, int server) {
@@ -252,6 +267,7 @@ int main(void) {
     agent = accept_connection(runner, server);
     koru_close_runner(runner);
     close(agent);
+    test_robot_that_only_reports_reconnects(koru_create_runner(ADDRESS.sun_path, &callbacks), server);
     test_forked_worker_declares_no_gap(koru_create_runner(ADDRESS.sun_path, &callbacks), server);
     runner = koru_create_runner(ADDRESS.sun_path, &callbacks);
     test_waits_for_the_assignment_of_a_new_agent(runner, accept_connection(runner, server), server);

@@ -91,9 +91,14 @@ class AgentConnection:
             return False
         self._next_attempt_time = time.monotonic() + RECONNECT_DELAY_SECONDS
         self._attached = self._attach_refused = False
-        if self._socket is None:
+        is_new_connection = self._socket is None
+        if is_new_connection:
             self._open_socket()
-        return self.send_message({"type": "attach", "version": PROTOCOL_VERSION})
+        self.send_message({"type": "attach", "version": PROTOCOL_VERSION})
+        if is_new_connection:
+            # Before the answer to attach, an earlier agent's refusal of gap_id would look like it.
+            self._send_gap(self._unconfirmed_report_count)
+        return self.is_open()
 
     def send_message(self, message: Message) -> bool:
         """Queue a message. Return False if the connection is closed or its buffer is full."""
@@ -128,6 +133,7 @@ class AgentConnection:
         self.receive_messages(0)
         if self._socket is None and self._unconfirmed_report_count > 0:
             self._open_socket()
+            self._send_gap(self._unconfirmed_report_count)
         deadline = time.monotonic() + CLOSE_TIMEOUT_SECONDS
         while self._socket is not None and self._unsent and time.monotonic() < deadline:
             poller = select.poll()
@@ -136,8 +142,8 @@ class AgentConnection:
             self._transfer_bytes()
         if self._socket is None:
             self._create_gap_file()
-        elif report_count := self._truncate_queue():
-            self._unsent += _encode_message(self._create_gap(report_count))
+        else:
+            self._send_gap(self._truncate_queue())
         self._send_detach()
         self.abandon()
 
@@ -153,11 +159,12 @@ class AgentConnection:
             self._socket.close()
             self._socket = None
 
-    def _create_gap(self, report_count: int) -> Message:
-        offset = self._gap_offset + self._declared_report_count
-        self._declared_report_count += report_count
-        fields = {"report_count": report_count, "client_id": self._client_id, "offset": offset}
-        return {"type": "gap", **fields}
+    def _send_gap(self, report_count: int) -> None:
+        if report_count > 0:
+            offset = self._gap_offset + self._declared_report_count
+            self._declared_report_count += report_count
+            self.send_message({"type": "gap_id", "client_id": self._client_id, "offset": offset})
+            self.send_message({"type": "gap", "report_count": report_count})
 
     def _create_gap_file(self) -> None:
         if self._unconfirmed_report_count > 0:
@@ -193,14 +200,12 @@ class AgentConnection:
         paths = (f"{self._socket_path}{suffix}" for suffix in ("", FALLBACK_SUFFIX))
         if not any(_try_connect(client, Path(path)) for path in paths):
             self.close()
-        elif self._unconfirmed_report_count > 0:
-            self.send_message(self._create_gap(self._unconfirmed_report_count))
 
     def _handle_message(self, message: Message) -> None:
         if message["type"] == "saved":
             self._unconfirmed_report_count -= message["report_count"] - self._saved_report_count
             self._saved_report_count = message["report_count"]
-            # The gap is the first request, so every confirmation covers it.
+            # The gap precedes all reports, so every confirmation covers it.
             self._gap_offset += self._declared_report_count
             self._declared_report_count = 0
         elif message["type"] == "error" and not self._attached:

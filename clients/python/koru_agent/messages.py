@@ -28,9 +28,10 @@ def create_safe_point(digest: str | None) -> Message:
 
 def _convert_count(count: float) -> float | None:
     """Make True, 1.0 and NumPy's numbers JSON integers. The agent names any other value's fault."""
-    if not math.isfinite(count):
+    try:
+        return int(count) if count == int(count) else float(count)
+    except (TypeError, ValueError, OverflowError):
         return None
-    return int(count) if count == int(count) else float(count)
 
 
 @dataclass(frozen=True)

@@ -1,6 +1,7 @@
 """Loads models and enforces the agent's deadlines inside the control process."""
 
 import logging
+import math
 import time
 from collections.abc import Callable
 from dataclasses import replace
@@ -41,7 +42,7 @@ class ModelRunner(Generic[Model]):
         self._confirmed_revert_sequence: int | None = None
         self._next_safe_point_time = 0.0
         self._next_wait_time = 0.0
-        self._next_idle_poll_time = 0.0
+        self._next_idle_poll_time = math.inf
 
     def select_model(self) -> Model | None:
         """Return the model to run until the next safe point, or None to keep the robot still.
@@ -67,8 +68,8 @@ class ModelRunner(Generic[Model]):
         A report that the agent does not save becomes part of a gap in the cluster's totals.
         """
         is_sent = self._connection.send_report(report)
-        # An idle robot may only report, and the agent counts a load that never starts as a crash.
-        if is_sent and time.monotonic() >= self._next_idle_poll_time:
+        # An idle robot may only report, and must still reconnect and start its loads.
+        if time.monotonic() >= self._next_idle_poll_time:
             self._process_messages()
         return is_sent
 
@@ -83,6 +84,7 @@ class ModelRunner(Generic[Model]):
 
         It waits up to 2 s for a frozen agent to take the queued reports.
         """
+        self._next_idle_poll_time = math.inf
         self._connection.detach()
 
     def _process_messages(self, timeout_seconds: float = 0) -> None:

@@ -13,6 +13,7 @@ import time
 import unittest
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 from unittest import mock
 
 from koru_agent import HealthReport, ModelRunner
@@ -26,8 +27,10 @@ def load_model(path: Path | None) -> str:
     return "installed" if path is None else path.read_text()
 
 
-def create_gap(report_count: int, offset: int) -> Message:
-    return {"type": "gap", "report_count": report_count, "client_id": mock.ANY, "offset": offset}
+def create_gap(report_count: int, offset: int) -> list[Message]:
+    """Agents of earlier releases refuse a gap that has any other field."""
+    gap_id = {"type": "gap_id", "client_id": mock.ANY, "offset": offset}
+    return [gap_id, {"type": "gap", "report_count": report_count}]
 
 
 class ModelRunnerTest(unittest.TestCase):
@@ -85,6 +88,14 @@ class ModelRunnerTest(unittest.TestCase):
 
         self.wait_until(is_received)
 
+    def wait_for_gap(self, report_count: int, offset: int) -> str:
+        """Return the client_id of the gap that follows the attach request."""
+        expected = create_gap(report_count, offset)
+        self.wait_for_message(expected[-1])
+        attach, *gap = map(json.loads, self.received.splitlines()[:3])
+        self.assertEqual((attach["type"], gap), ("attach", expected))
+        return str(gap[0]["client_id"])
+
     def grant_new_model(self) -> None:
         self.send_assignment(preload_digest="new")
         self.wait_for_message({"type": "safe_point", "digest": "new", "clock_millis": 0})
@@ -127,7 +138,7 @@ class ModelRunnerTest(unittest.TestCase):
         self.agent.close()
         self.assertFalse(self.runner.send_report(report))
         self.accept_connection()
-        self.wait_for_message(create_gap(3, offset=0))
+        self.wait_for_gap(3, offset=0)
 
     def test_gap_keeps_its_offset_until_it_is_confirmed(self) -> None:
         client_ids = set()
@@ -135,8 +146,7 @@ class ModelRunnerTest(unittest.TestCase):
             self.agent.close()
             self.runner.send_report(HealthReport(1000, working=True))
             self.accept_connection()
-            self.wait_for_message(create_gap(*expected_gap))
-            client_ids.add(json.loads(self.received.splitlines()[0])["client_id"])
+            client_ids.add(self.wait_for_gap(*expected_gap))
             if saved_count > 0:
                 self.agent.sendall(b'{"type": "saved", "report_count": %d}\n' % saved_count)
         self.assertEqual(len(client_ids), 1)
@@ -205,6 +215,12 @@ class ModelRunnerTest(unittest.TestCase):
         self.send_assignment(preload_digest="new")
         self.wait_until(is_loaded)
 
+    def test_robot_that_only_reports_reconnects(self) -> None:
+        self.poll_period.stop()
+        self.runner.select_model()
+        self.agent.close()
+        self.wait_until(lambda: self.runner.send_report(HealthReport(10, working=False)))
+
     def test_frozen_agent_does_not_block_reports(self) -> None:
         results = [self.runner.send_report(HealthReport(1, working=True)) for _ in range(40_000)]
         self.assertEqual((results[0], results[-1]), (True, False))
@@ -218,9 +234,9 @@ class ModelRunnerTest(unittest.TestCase):
         for _ in range(5000):
             self.runner.send_report(HealthReport(1, working=True))
         self.runner.close()
-        *messages, gap, detach = self.read_remaining_messages()
+        *messages, gap_id, gap, detach = self.read_remaining_messages()
         report_count = sum(message["type"] == "report" for message in messages)
-        self.assertEqual(gap, create_gap(5000 - report_count, offset=0))
+        self.assertEqual([gap_id, gap], create_gap(5000 - report_count, offset=0))
         self.assertEqual(detach, {"type": "detach"})
 
     def test_overflow_of_the_queue_is_no_crash(self) -> None:
@@ -250,6 +266,12 @@ class ModelRunnerTest(unittest.TestCase):
         line = json.dumps(report.create_message())
         self.assertIn('"takeover_count": 1', line)
         self.assertIn('"drop_count": 1', line)
+
+    def test_counter_that_is_no_number_keeps_the_rest_of_the_report(self) -> None:
+        for count in (None, "many", float("nan"), float("inf")):
+            counters: dict[str, Any] = {"drop_count": count, "jam_count": 2}
+            message = HealthReport(1, True, counters=counters).create_message()
+            self.assertEqual(message["counters"], {"drop_count": None, "jam_count": 2})
 
     def test_report_with_many_measurements_fits_in_a_line(self) -> None:
         report = HealthReport(1, True, takeover_count=1, values={"force": [1 / 3] * 4000})

@@ -56,6 +56,10 @@ public final class FakeGateway {
         connections.forEach(connection -> connection.send(createUpdate(directive)));
     }
 
+    public int getStandbyCount() {
+        return standbyConnections.size();
+    }
+
     public void rejectStandbyConnections() {
         standbyConnections.forEach(FakeGateway::rejectConnection);
     }

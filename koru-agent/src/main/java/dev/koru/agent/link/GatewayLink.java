@@ -375,7 +375,8 @@ public final class GatewayLink {
             if (streamSessions().anyMatch(other -> other != session && session.hasSamePeer(other))) {
                 // A Hello would make the gateway close the other session.
                 session.close();
-                if (++aliasAttemptCount >= rotation.getAddressCount()) {
+                // A search for a healthy gateway repeats connected addresses on purpose.
+                if (!hasDegradedGateway() && ++aliasAttemptCount >= rotation.getAddressCount()) {
                     // Every address leads to one gateway, until DNS or a load balancer changes that.
                     standbyDelayMillis = REBALANCE_DELAY_MILLIS;
                 }

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = ControlRequest.Running.class, name = "running"),
     @JsonSubTypes.Type(value = ControlRequest.Failed.class, name = "failed"),
     @JsonSubTypes.Type(value = ControlRequest.Report.class, name = "report"),
+    @JsonSubTypes.Type(value = ControlRequest.GapId.class, name = "gap_id"),
     @JsonSubTypes.Type(value = ControlRequest.Gap.class, name = "gap"),
     @JsonSubTypes.Type(value = ControlRequest.GetStatus.class, name = "get_status")
 })
@@ -49,7 +50,7 @@ public sealed interface ControlRequest {
             return request;
         } catch (InvalidTypeIdException e) {
             throw new IllegalArgumentException(
-                    "expected an object whose type is attach, detach, loaded, safe_point, running, failed, report, gap or get_status",
+                    "expected an object whose type is attach, detach, loaded, safe_point, running, failed, report, gap_id, gap or get_status",
                     e);
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException(MappingErrors.describe(e), e);
@@ -148,17 +149,24 @@ public sealed interface ControlRequest {
     }
 
     /**
-     * Declares reports that no agent has confirmed. It is always confirmed, as that many reports.
+     * Identifies the connection's next gap, so that a repetition of it counts once. It is a request of its own, because earlier
+     * releases refuse a gap that has further fields.
      *
-     * @param clientId random for each run of a client. With it, a repeated declaration counts once
+     * @param clientId random for each run of a client
      * @param offset the number of reports in that client's earlier gaps
      */
-    record Gap(int reportCount, @Nullable String clientId, long offset) implements ControlRequest {
-        public Gap {
+    record GapId(String clientId, long offset) implements ControlRequest {
+        public GapId {
             Validation.require(
-                    clientId == null || clientId.matches("[0-9a-f]{16}"),
+                    clientId != null && clientId.matches("[0-9a-f]{16}"),
                     "client_id must be 16 lowercase hexadecimal digits");
             Validation.requireRange("offset", offset, 0, 1L << 47);
+        }
+    }
+
+    /** Declares reports that no agent has confirmed. It is always confirmed, as that many reports. */
+    record Gap(int reportCount) implements ControlRequest {
+        public Gap {
             Validation.requireRange("report_count", reportCount, 1, SpoolBlock.MAX_GAP_REPORT_COUNT);
         }
     }

@@ -18,8 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The gaps of clients that closed while no agent ran. Each is an empty file whose name has the fields of a {@link
- * ControlRequest.Gap}, so that it appears atomically and needs no read permission. Submitting one twice is harmless.
+ * The gaps of clients that closed while no agent ran. Each is an empty file whose name has a {@link
+ * ControlRequest.GapId} and the report count, so that it appears atomically and needs no read permission. Submitting one twice is harmless.
  */
 public final class GapFiles {
     private static final Logger LOG = LoggerFactory.getLogger(GapFiles.class);

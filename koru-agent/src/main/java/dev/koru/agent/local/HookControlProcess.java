@@ -47,8 +47,21 @@ public final class HookControlProcess extends LocalControlProcess {
     private static final long FALLBACK_RETRY_MILLIS = 10_000;
     private static final long PRELOAD_RETRY_MILLIS = 1000;
 
-    /** An exit of {@code activate} after its grant deadline, with a code that the hook may use to decline a switch. */
-    private record LateFailure(String digest, int exitCode, long grantDeadlineMillis) {}
+    /** Consecutive late failures that count although the hook declines with their code, if the fallback met as many deadlines. */
+    private static final int MIN_LATE_FAILURE_COUNT = 3;
+
+    /**
+     * An exit of {@code activate} after its grant deadline, with a code that the hook may use to decline a switch.
+     *
+     * @param grantMillis the time from the start of the hook to the deadline
+     * @param isDeclineCode the hook has returned {@code exitCode} for an expired deadline too
+     */
+    private record LateFailure(
+            String digest, int exitCode, long grantDeadlineMillis, long grantMillis, boolean isDeclineCode) {
+        LateFailure withDeclineCode() {
+            return new LateFailure(digest, exitCode, grantDeadlineMillis, grantMillis, true);
+        }
+    }
 
     private final HookModelChecks checks;
     private final ModelFingerprints fingerprints;
@@ -75,6 +88,8 @@ public final class HookControlProcess extends LocalControlProcess {
     private @Nullable Cancellable pendingCheck;
     private @Nullable Diagnosis fallbackProblem;
     private @Nullable LateFailure lateFailure;
+    private @Nullable String lateFailureDigest;
+    private int lateFailureCount;
     private long declinedGrantDeadlineMillis = Long.MIN_VALUE;
 
     /** The switch to {@link #selectedDigest} has not started. */
@@ -261,6 +276,7 @@ public final class HookControlProcess extends LocalControlProcess {
         ModelAssignment.Permit permit = assignment.permit();
         boolean granted = permit != null && permit.digest().equals(digest);
         long grantDeadlineMillis = permit == null ? 0 : permit.grantDeadlineMillis();
+        long grantMillis = grantDeadlineMillis - eventLoop.getTimeMillis();
         if (granted) {
             variables.put(DEADLINE_VARIABLE, Long.toString(grantDeadlineMillis));
         }
@@ -271,7 +287,7 @@ public final class HookControlProcess extends LocalControlProcess {
                     && exitCode > 0
                     && exitCode < MIN_ABNORMAL_EXIT_CODE
                     && eventLoop.getTimeMillis() + CLOCK_RESOLUTION_MILLIS >= grantDeadlineMillis) {
-                lateFailure = new LateFailure(digest, exitCode, grantDeadlineMillis);
+                lateFailure = new LateFailure(digest, exitCode, grantDeadlineMillis, grantMillis, false);
                 fallbackRunning = false;
                 Objects.requireNonNull(listener).onSwitchAborted();
             } else if (exitCode != 0) {
@@ -280,6 +296,9 @@ public final class HookControlProcess extends LocalControlProcess {
                 safeStop.cancelRetries();
                 forgetRunningModel();
             } else {
+                if (granted) {
+                    lateFailureCount = 0;
+                }
                 completeSwitch();
                 if (verifyAfterwards) {
                     checks.verifyContent(digest, () -> reportDamage(digest));
@@ -301,7 +320,8 @@ public final class HookControlProcess extends LocalControlProcess {
 
     /**
      * After the revert, activates the running fallback with the expired deadline. A hook that declines switches with the code
-     * of {@code failure} returns that code again. Any other result shows that the model has failed.
+     * of {@code failure} returns that code again, and then gets a new deadline for the fallback. Any other result shows that
+     * the model has failed.
      */
     private void classifyFailure(LateFailure failure) {
         String fallbackDigest = assignment.fallbackDigest();
@@ -313,25 +333,42 @@ public final class HookControlProcess extends LocalControlProcess {
             return;
         }
         Map<String, String> variables = hookRunner.createModelVariables(fallbackDigest);
-        variables.put(DEADLINE_VARIABLE, Long.toString(failure.grantDeadlineMillis()));
+        long deadlineMillis = failure.isDeclineCode()
+                ? eventLoop.getTimeMillis() + failure.grantMillis()
+                : failure.grantDeadlineMillis();
+        variables.put(DEADLINE_VARIABLE, Long.toString(deadlineMillis));
         long stopCount = safeStop.getStartCount();
         startHook(hookRunner.getHooks().activate(), variables, exitCode -> {
             lateFailure = null;
             if (exitCode != 0 || safeStop.getStartCount() != stopCount) {
                 forgetRunningModel();
             }
-            if (exitCode == failure.exitCode()) {
-                LOG.warn(
-                        "activate declines a late switch with exit code {} instead of {}, so the gate learns of no failure"
-                                + " of a model that has this code and occurs after {}",
-                        exitCode,
-                        DECLINED_EXIT_CODE,
-                        DEADLINE_VARIABLE);
-                Objects.requireNonNull(listener).onSwitchDeclined(failure.digest());
+            if (failure.isDeclineCode()) {
+                finishComparison(failure, exitCode == 0);
+            } else if (exitCode == failure.exitCode()) {
+                lateFailure = failure.withDeclineCode();
             } else {
                 reportFailure(failure.digest());
             }
         });
+    }
+
+    /** A hook that waits for a safe point misses the deadlines of both models equally often. */
+    private void finishComparison(LateFailure failure, boolean fallbackMetDeadline) {
+        int previousCount = failure.digest().equals(lateFailureDigest) ? lateFailureCount : 0;
+        lateFailureDigest = failure.digest();
+        lateFailureCount = fallbackMetDeadline ? previousCount + 1 : 0;
+        if (lateFailureCount >= MIN_LATE_FAILURE_COUNT) {
+            reportFailure(failure.digest());
+        } else {
+            LOG.warn(
+                    "activate declines a late switch with exit code {} instead of {}, so the gate learns late or never"
+                            + " of a model that fails with this code after {}",
+                    failure.exitCode(),
+                    DECLINED_EXIT_CODE,
+                    DEADLINE_VARIABLE);
+            Objects.requireNonNull(listener).onSwitchDeclined(failure.digest());
+        }
     }
 
     private void onSafeStopExit(boolean succeeded) {

@@ -4,6 +4,7 @@ import dev.koru.agent.Agent;
 import dev.koru.api.json.Json;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.RobotStatus;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -24,6 +25,7 @@ public final class RequestDispatcher {
     private final Supplier<Optional<String>> daemonProblem;
     private final ReportClock reportClock;
     private final Map<SocketClient, ReportConfirmer> confirmers = new LinkedHashMap<>();
+    private final Map<SocketClient, ControlRequest.GapId> nextGapIds = new HashMap<>();
     private String omission = "";
     private long omissionExpiryMillis = Long.MIN_VALUE;
 
@@ -41,6 +43,7 @@ public final class RequestDispatcher {
 
     void onClientClosed(SocketClient client) {
         confirmers.remove(client);
+        nextGapIds.remove(client);
         control.onClientClosed(client);
     }
 
@@ -55,6 +58,8 @@ public final class RequestDispatcher {
             if (report.confirm()) {
                 requestConfirmation(client, 1);
             }
+        } else if (request instanceof ControlRequest.GapId gapId) {
+            nextGapIds.put(client, gapId);
         } else if (request instanceof ControlRequest.Gap gap) {
             submitGap(client, gap);
         } else if (request instanceof ControlRequest.GetStatus) {
@@ -75,14 +80,14 @@ public final class RequestDispatcher {
     }
 
     private void submitGap(SocketClient client, ControlRequest.Gap gap) {
-        String clientId = gap.clientId();
-        if (clientId == null) {
+        ControlRequest.GapId gapId = nextGapIds.remove(client);
+        if (gapId == null) {
             agent.submitGap(gap.reportCount());
             requestConfirmation(client, gap.reportCount());
         } else {
             agent.submitNumberedGap(
-                    HexFormat.fromHexDigitsToLong(clientId),
-                    gap.offset(),
+                    HexFormat.fromHexDigitsToLong(gapId.clientId()),
+                    gapId.offset(),
                     gap.reportCount(),
                     confirmers
                             .computeIfAbsent(client, ReportConfirmer::new)

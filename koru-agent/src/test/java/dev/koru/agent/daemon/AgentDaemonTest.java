@@ -34,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 class AgentDaemonTest {
     private static final String ATTACH = "{\"type\":\"attach\",\"version\":1}";
+    private static final String GAP_ID = "{\"type\":\"gap_id\",\"client_id\":";
     private static final String GAP = "{\"type\":\"gap\",\"report_count\":";
     private static final String REPORT = "{\"type\":\"report\",\"working\":true,\"interval_millis\":";
 
@@ -133,8 +134,8 @@ class AgentDaemonTest {
     @Test
     void confirmsANumberedGapWithTheReportsOfItsConnection() throws IOException {
         try (SocketChannel channel = connect()) {
-            assertThat(exchangeLines(channel, GAP + "5,\"client_id\":\"x\"}")).contains("client_id must be");
-            assertThat(exchangeLines(channel, GAP + "5,\"client_id\":\"00000000000000ff\",\"offset\":70}"))
+            assertThat(exchangeLines(channel, GAP_ID + "\"x\",\"offset\":0}")).contains("client_id must be");
+            assertThat(exchangeLines(channel, GAP_ID + "\"00000000000000ff\",\"offset\":70}\n" + GAP + "5}"))
                     .isEqualTo("{\"type\":\"saved\",\"report_count\":5}");
             assertThat(exchangeLines(channel, REPORT + "10,\"confirm\":true}")).contains("\"report_count\":6");
         }

@@ -217,12 +217,37 @@ class HookSwitchTest implements ControlProcess.Listener {
     @CsvSource({"1, declined new, failed new", "0, failed new, declined new", "75, failed new, declined new"})
     void exitWithOneAfterTheGrantDeadlineIsAFailureUnlessTheHookDeclinesWithOne(
             int declineExitCode, String expectedEvent, String unexpectedEvent) throws Exception {
-        int grantMillis = 2000;
         runModel("good");
+
+        failAfterGrantDeadline("[[ -z $KORU_GRANT_DEADLINE_MILLIS ]] || exit " + declineExitCode + "; switch");
+
+        assertThat(events).containsSubsequence("running good", expectedEvent).doesNotContain(unexpectedEvent);
+    }
+
+    @Test
+    void thirdLateFailureInARowCountsIfTheFallbackMeetsItsDeadlines() throws Exception {
+        String timelyHook = "[[ $KORU_GRANT_DEADLINE_MILLIS != $(<expired) ]] || exit 1; switch";
+        String lateHook = "[[ -z $KORU_GRANT_DEADLINE_MILLIS ]] || exit 1; switch";
+        runModel("good");
+        for (String fallbackHook : List.of(timelyHook, lateHook, timelyHook, timelyHook)) {
+            failAfterGrantDeadline(fallbackHook);
+            assertThat(events).doesNotContain("failed new");
+        }
+
+        failAfterGrantDeadline(timelyHook);
+
+        assertThat(events).contains("failed new");
+    }
+
+    /** {@code activate} saves the deadline of the candidate in the file {@code expired}, and exits with 1 after it. */
+    private void failAfterGrantDeadline(String fallbackHook) throws Exception {
+        int grantMillis = 2000;
+        Files.deleteIfExists(directory.resolve("started"));
+        Files.deleteIfExists(directory.resolve("release"));
         writeHook(
                 "activate",
-                "[[ $model != new ]] || { switch; touch started; await release; exit 1; }; "
-                        + "[[ -z $KORU_GRANT_DEADLINE_MILLIS ]] || exit " + declineExitCode + "; switch");
+                "[[ $model != new ]] || { switch; echo $KORU_GRANT_DEADLINE_MILLIS >expired; touch started; "
+                        + "await release; exit 1; }; " + fallbackHook);
         waitUntil(() -> {
             runOnLoop(() -> applyAssignment(createPermit("good", grantMillis, 600_000)));
             return Files.exists(directory.resolve("started"));
@@ -234,8 +259,6 @@ class HookSwitchTest implements ControlProcess.Listener {
         Files.createFile(directory.resolve("release"));
         waitUntil(() -> events.contains("failed new") || events.contains("declined new"));
         waitForModel("good");
-
-        assertThat(events).containsSubsequence("running good", expectedEvent).doesNotContain(unexpectedEvent);
     }
 
     @Test

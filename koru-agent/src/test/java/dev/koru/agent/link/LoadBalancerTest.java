@@ -2,6 +2,7 @@ package dev.koru.agent.link;
 
 import static dev.koru.agent.FakeCluster.MODEL_A;
 import static dev.koru.agent.FakeCluster.MODEL_B;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.agent.FakeCluster;
 import dev.koru.agent.FakeGateway;
@@ -11,6 +12,7 @@ import dev.koru.runtime.Network;
 import dev.koru.runtime.NodeAddress;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -52,6 +54,26 @@ class LoadBalancerTest {
         cluster.directive = rollback.build();
 
         robot.waitForModel(MODEL_A, 30);
+    }
+
+    @Test
+    void robotReplacesItsStandbyAfterASearchThatRepeatedItsAddresses() {
+        List<FakeGateway> gateways = cluster.gateways.subList(0, 2);
+        robot.gatewaySourceFactory = (eventLoop, storage) -> () -> gateways.stream()
+                .map(gateway -> createAddress(gateway.machine.getName()))
+                .toList();
+        robot.start();
+        cluster.runSeconds(30);
+        gateways.forEach(gateway -> gateway.degraded = true);
+        cluster.runSeconds(120);
+        gateways.forEach(gateway -> gateway.degraded = false);
+        cluster.runSeconds(30);
+
+        robot.getGateway().rejectConnections();
+        cluster.runSeconds(60);
+
+        assertThat(gateways.stream().mapToInt(FakeGateway::getStandbyCount).sum())
+                .isEqualTo(1);
     }
 
     private Network addBalancers(Network network) {
