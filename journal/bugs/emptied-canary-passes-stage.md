@@ -6,6 +6,9 @@
 
 **Cause.** The required working time follows the cohort's present robots, so it fell to 1 s. An empty cohort did not count as having left the rollout.
 
-**Fix.** A canary without robots has left. If all have, the stage holds and draws again.
+**Fix.** A canary without robots has left. If all have, the stage holds and draws again, among the cohorts that have robots.
+Like an advance, that waits for 3 s of fresh counts.
 
-**Test.** `GateInventoryTest.drawsAgainWhenAnImportEmptiesTheOnlyCanary`.
+The first form of the fix saved an empty draw every 250 ms if only one control had robots. `ReleaseDataTest` showed it.
+
+**Tests.** `GateInventoryTest.drawsAgainWhenAnImportEmptiesTheOnlyCanary` and `drawsOnceWhenAnImportLeavesRobotsInOneControlOnly`.

@@ -88,6 +88,25 @@ class GateInventoryTest {
     }
 
     @Test
+    void drawsOnceWhenAnImportLeavesRobotsInOneControlOnly() {
+        cluster.startRollout(RolloutSpec.of(
+                "release", "v2", List.of(StageSpec.of(1, false, 3600L), ControllerCluster.LAST_STAGE), 1L));
+        int controlId = edge.listCanaries().contains(0) ? Inventories.COHORTS_PER_SITE : 0;
+        InventoryRow control = Inventories.createRows(10, 10).stream()
+                .filter(row -> row.site().equals("site-" + controlId / Inventories.COHORTS_PER_SITE))
+                .findFirst()
+                .orElseThrow();
+        importRows(row -> new InventoryRow(row.robotId(), control.site(), control.hardwareRevision(), control.task()));
+
+        cluster.runSeconds(30);
+
+        assertThat(cluster.listDecisions())
+                .filteredOn(decision -> decision.kind() == DecisionKind.DRAW)
+                .extracting(Decision::cohortIds)
+                .containsExactly(List.of(controlId));
+    }
+
+    @Test
     void auditsARedrawAsADraw() {
         cluster.startRollout(RolloutSpec.of(
                 "release", "v2", List.of(StageSpec.of(1, false, 3600L), ControllerCluster.LAST_STAGE), 1L));

@@ -306,7 +306,7 @@ public final class Gate implements AutoCloseable {
                         MIN_CHECK_INTERVAL_MILLIS, Math.min(MAX_CHECK_INTERVAL_MILLIS, stage.getElapsedMillis() / 200));
         monitors.savedWarnings.saveWarnings();
         monitors.warmUpClock.saveExcusedTime();
-        if (stages.needsNewCanaries(decision)) {
+        if (hasReadCounts() && stages.needsNewCanaries(decision)) {
             decision.getStep()
                     .setAdvance(GateStep.Advance.newBuilder()
                             .setStageIndex(stage.getIndex())
@@ -332,10 +332,14 @@ public final class Gate implements AutoCloseable {
                         : record.getStartUnverifiedMillis());
     }
 
+    private boolean hasReadCounts() {
+        return context.getTimeMillis() - MIN_FRESH_MILLIS >= freshSinceMillis;
+    }
+
     private boolean mayLeaveStage(Decision decision) {
 
         return stage.getRecord().getScored()
-                && context.getTimeMillis() - MIN_FRESH_MILLIS >= freshSinceMillis
+                && hasReadCounts()
                 && stage.getElapsedMillis() >= stage.getSchedule().getSoakMillis()
                 && decision.getConditions().advanceAllowed()
                 && !decision.hasRollback()

@@ -65,7 +65,7 @@ final class Stages {
                 && (areCanariesIdle() || new Holds(context).hasLostAllCanaries())
                 && probes.getProbes().stream()
                         .allMatch(probe -> probe.streamCohorts().findAny().isEmpty())
-                && streamControls().anyMatch(cohort -> context.observations.getRobotCount(cohort) > 0)
+                && streamControls().anyMatch(this::hasRobots)
                 && streamControls().noneMatch(decision::isFrozen);
     }
 
@@ -89,7 +89,9 @@ final class Stages {
                 .toArray();
         probes.joinProbes(undrawn, decision);
         Arrays.stream(undrawn).forEach(assignments::addCanary);
-        Optional<Draw> draw = drawCanaries(schedule, stageIndex, decision);
+        // A repeated draw that adds no robot would be repeated without end.
+        IntPredicate usable = stageIndex == stage.getIndex() ? this::hasRobots : cohort -> true;
+        Optional<Draw> draw = drawCanaries(schedule, stageIndex, usable, decision);
         if (stage.getRecord().getUndrawn()) {
             stage.getDraws().get(stage.getIndex()).endPeriod();
         }
@@ -99,8 +101,10 @@ final class Stages {
         }
         draw.ifPresent(drawn -> drawn.streamCanaryCohorts().forEach(assignments::addCanary));
         if (layout.streamCohorts()
+                .filter(usable)
                 .noneMatch(cohort -> assignments.isCanary(cohort) && assignments.isEligible(cohort))) {
             streamControls()
+                    .filter(usable)
                     .boxed()
                     .min(Comparator.comparing(decision::isFrozen))
                     .ifPresent(assignments::addCanary);
@@ -191,10 +195,11 @@ final class Stages {
                 drawn -> stage.getExperiment().startPeriod(context.createStagePeriod(drawn, context.offsets::getRate)));
     }
 
-    private Optional<Draw> drawCanaries(StageSchedule schedule, int stageIndex, Decision decision) {
+    private Optional<Draw> drawCanaries(
+            StageSchedule schedule, int stageIndex, IntPredicate usable, Decision decision) {
         RandomGenerator random =
                 stageIndex == 0 ? new SplittableRandom(layout.getPlan().getSeed()) : decision.getRandom();
-        int[] candidates = streamDrawable().toArray();
+        int[] candidates = streamDrawable().filter(usable).toArray();
         int missingCount =
                 stageIndex == stage.getIndex() ? countReplacements(schedule) : countMissingCanaries(schedule);
         // A start cannot wait for the end of a freeze, so it draws fewer canaries if it must.
@@ -221,6 +226,10 @@ final class Stages {
         // Idle cohorts must not push a stage of up to half of the fleet beyond equal arms.
         int maxCount = schedule.getStage().getFraction() <= 0.5 ? (candidates.length + 1) / 2 : candidates.length - 1;
         return Optional.of(Draw.drawCount(layout, candidates, Math.min(maxCount, missingCount), random));
+    }
+
+    private boolean hasRobots(int cohort) {
+        return context.observations.getRobotCount(cohort) > 0;
     }
 
     private boolean hasCanaryAtSite(int cohort) {
