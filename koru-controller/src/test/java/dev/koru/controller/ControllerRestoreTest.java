@@ -37,6 +37,10 @@ import dev.koru.testkit.SimulatedDisk;
 import dev.koru.testkit.Simulation;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import dev.koru.protocol.wire.Topology;
+import dev.koru.controller.state.SurvivingState;
+import dev.koru.controller.state.Generations;
+import dev.koru.controller.state.AuditLog;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -429,6 +433,59 @@ class ControllerRestoreTest {
         cluster.startController("c1");
 
         assertThat(listNodeNames()).contains("c4");
+    }
+
+    @Test
+    void restoreOfALaterBackupKeepsTheNodesThatTheRestoreOfAnEarlierOneKept() throws IOException {
+        byte[] earlierBackup = createBackup();
+        addController("c4");
+        byte[] laterBackup = createBackup();
+        cluster.mutate((api, context) -> api.cluster().removeNode(context, "c4"));
+        addController("c5");
+        cluster.getMachine("c4").kill();
+        cluster.getMachine("c5").kill();
+
+        restoreBackup("c1", earlierBackup);
+        restoreBackup("c1", laterBackup);
+        cluster.startController("c1");
+
+        assertThat(listNodeNames()).contains("c5").doesNotContain("c4");
+    }
+
+    @Test
+    void restoreOfALaterBackupKeepsTheNodesOfARebuild() throws IOException {
+        ControllerState earlierState = StateCodec.readState(new ByteArrayInputStream(createBackup()));
+        addController("c4");
+        byte[] laterBackup = createBackup();
+        cluster.getMachine("c4").kill();
+        cluster.getMachine("c1").kill();
+        cluster.getMachine("c1").getDisk().wipe();
+        Instant rebuildTime = AuditLog.getLatestTime(StateCodec.readState(new ByteArrayInputStream(laterBackup)))
+                .plusSeconds(1);
+        ControllerState rebuilt =
+                Generations.replaceTopology(earlierState, earlierState.getTopology(), List.of(), rebuildTime);
+        Controller.format(getDisk("c1"), "c1", Generations.createRecoveredState(rebuilt, rebuildTime));
+
+        restoreBackup("c1", laterBackup);
+        cluster.startController("c1");
+
+        assertThat(listNodeNames()).doesNotContain("c4");
+    }
+
+    @Test
+    void rebuiltControllerAcceptsABackupThatLacksIt() throws IOException {
+        addController("c4");
+        byte[] backup = createBackup();
+        cluster.getMachine("c4").kill();
+        ControllerState state = StateCodec.readState(new ByteArrayInputStream(backup));
+        // An earlier release has rebuilt the cluster from an older backup, without an audit entry for the nodes.
+        Topology.Node node = NodeSpecs.toTopologyNode(ControllerCluster.createNodeSpec("c5"));
+        ControllerState rebuilt = Generations.createRecoveredState(
+                Generations.addRemovedNode(state, node).toBuilder().clearAuditPages().build(), TIME);
+
+        ControllerState updated = new SurvivingState(rebuilt).updateBackup(state, "c5");
+
+        assertThat(updated.getTopology().getNodesList()).contains(node);
     }
 
     @Test

@@ -105,14 +105,25 @@ public final class Generations {
 
     /** Returns {@code backup} with the nodes of a rebuild. From feature level 4, it remembers {@code formerNodes} and its own. */
     public static ControllerState replaceTopology(
-            ControllerState backup, Topology topology, List<Topology.Node> formerNodes) {
+            ControllerState backup, Topology topology, List<Topology.Node> formerNodes, Instant time) {
         ControllerState.Builder state = backup.toBuilder().setTopology(topology).clearFormerNodes();
+        recordNodeChange(state, time, "a rebuild created the nodes");
         if (FeatureLevels.hasFourthLevel(backup.getSettings())) {
             Stream.concat(backup.getTopology().getNodesList().stream(), formerNodes.stream())
                     .distinct()
                     .forEach(state::addFormerNodes);
         }
         return state.build();
+    }
+
+    /** Audits nodes that differ from the backup's. {@link SurvivingState} compares {@code time} with that of a later backup's. */
+    static void recordNodeChange(ControllerState.Builder state, Instant time, String detail) {
+        AuditLog.appendRecord(
+                state,
+                Commands.createCommand(createOrigin(time))
+                        .setOperation(Commands.createOperation(
+                                "node.recover", state.getSettings().getClusterId(), detail))
+                        .build());
     }
 
     /** Returns {@code state} with {@code node}, if the cluster has removed that. */

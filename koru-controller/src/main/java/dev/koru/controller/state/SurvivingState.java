@@ -16,9 +16,8 @@ import java.time.Instant;
 public record SurvivingState(ControllerState state) {
     /** Returns {@code backup} with the present enrollments and watches, and with the present nodes if {@code nodeName} is a controller among them. */
     public ControllerState updateBackup(ControllerState backup, String nodeName) {
-        boolean isController = state.getTopology().getNodesList().stream()
-                .anyMatch(node -> node.getController() && node.getName().equals(nodeName));
-        ControllerState updated = isController && hasLaterNodes(backup) ? updateTopology(backup) : backup;
+        ControllerState updated =
+                hasController(state, nodeName) && hasLaterNodes(backup, nodeName) ? updateTopology(backup) : backup;
         return continuesHistory(backup)
                 ? LostPromotions.addLostRollouts(updated, state).toBuilder()
                         .setAccess(Enrollments.copyKeys(state, updated))
@@ -26,11 +25,20 @@ public record SurvivingState(ControllerState state) {
                 : updated;
     }
 
-    /** A later generation may stem from the restore of an older backup, and lack this one's changes of the nodes. */
-    private boolean hasLaterNodes(ControllerState backup) {
+    private static boolean hasController(ControllerState history, String nodeName) {
+        return history.getTopology().getNodesList().stream()
+                .anyMatch(node -> node.getController() && node.getName().equals(nodeName));
+    }
+
+    /**
+     * A later generation may stem from the restore of an older backup, and lack this one's changes of the nodes. The
+     * backup's nodes are usable only if {@code nodeName} is a controller among them.
+     */
+    private boolean hasLaterNodes(ControllerState backup, String nodeName) {
         return continuesHistory(backup)
                 || (Stamps.isOlder(backup.getStamp(), state.getStamp())
-                        && getLastNodeChangeMillis(backup) <= getLastNodeChangeMillis(state));
+                        && (getLastNodeChangeMillis(backup) <= getLastNodeChangeMillis(state)
+                                || !hasController(backup, nodeName)));
     }
 
     private static long getLastNodeChangeMillis(ControllerState history) {
@@ -54,9 +62,20 @@ public record SurvivingState(ControllerState state) {
         }
         boolean hasPlacement = topology.getPartitionsCount() <= current.getPartitionsCount();
         // Those nodes support the level that they have committed.
-        return Upgrades.raiseLevel(backup, FeatureLevels.getCommittedLevel(state.getSettings())).toBuilder()
-                .setTopology(hasPlacement ? topology.build() : PartitionPlacement.rebalancePartitions(topology.build()))
-                .build();
+        ControllerState.Builder updated =
+                Upgrades.raiseLevel(backup, FeatureLevels.getCommittedLevel(state.getSettings())).toBuilder()
+                        .setTopology(
+                                hasPlacement
+                                        ? topology.build()
+                                        : PartitionPlacement.rebalancePartitions(topology.build()));
+        long changeMillis = getLastNodeChangeMillis(state);
+        if (changeMillis > getLastNodeChangeMillis(backup)) {
+            Generations.recordNodeChange(
+                    updated,
+                    Instant.ofEpochMilli(changeMillis),
+                    "a restore kept the nodes of the node's own log, which last changed at this time");
+        }
+        return updated.build();
     }
 
     private boolean continuesHistory(ControllerState backup) {

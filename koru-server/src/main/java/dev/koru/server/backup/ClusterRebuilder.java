@@ -55,7 +55,8 @@ public record ClusterRebuilder(ClusterDirectory directory, ClusterBackup backup)
             ControllerState state = Generations.replaceTopology(
                     backup.state(),
                     description.cluster().toTopology(),
-                    directory.readDescription().cluster().toTopology().getNodesList());
+                    directory.readDescription().cluster().toTopology().getNodesList(),
+                    Instant.now());
             formatNodes(directory, description, state, archivesByNode);
             directory.writeDescription(description);
         } catch (IOException | RuntimeException e) {

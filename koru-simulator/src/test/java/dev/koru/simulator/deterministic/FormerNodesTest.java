@@ -54,7 +54,7 @@ class FormerNodesTest {
                 SharedCredentials.AUTHORITY.getTrustRoots());
         Topology topology = cluster.toTopology();
         ControllerState state = Generations.createRecoveredState(
-                Generations.replaceTopology(backup, topology, List.of()), Simulation.START_TIME);
+                Generations.replaceTopology(backup, topology, List.of(), Simulation.START_TIME), Simulation.START_TIME);
         Disk disk = rebuilt.getMachine().getDisk().getRoot();
         Controller.format(disk, spec.name(), state);
         IngestNode.format(disk, spec.name(), topology, state.getStamp().getGeneration());
