@@ -23,13 +23,17 @@ import dev.koru.consensus.GroupAdmin;
 import dev.koru.controller.api.NodeSpecs;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.replica.Replica;
+import dev.koru.controller.state.AuditLog;
+import dev.koru.controller.state.Generations;
 import dev.koru.controller.state.StateCodec;
+import dev.koru.controller.state.SurvivingState;
 import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.PartitionUpdate;
 import dev.koru.protocol.wire.RobotStatusPage;
+import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Disk;
 import dev.koru.security.Identity;
 import dev.koru.security.Pem;
@@ -37,10 +41,6 @@ import dev.koru.testkit.SimulatedDisk;
 import dev.koru.testkit.Simulation;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import dev.koru.protocol.wire.Topology;
-import dev.koru.controller.state.SurvivingState;
-import dev.koru.controller.state.Generations;
-import dev.koru.controller.state.AuditLog;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -481,7 +481,10 @@ class ControllerRestoreTest {
         // An earlier release has rebuilt the cluster from an older backup, without an audit entry for the nodes.
         Topology.Node node = NodeSpecs.toTopologyNode(ControllerCluster.createNodeSpec("c5"));
         ControllerState rebuilt = Generations.createRecoveredState(
-                Generations.addRemovedNode(state, node).toBuilder().clearAuditPages().build(), TIME);
+                Generations.addRemovedNode(state, node).toBuilder()
+                        .clearAuditPages()
+                        .build(),
+                TIME);
 
         ControllerState updated = new SurvivingState(rebuilt).updateBackup(state, "c5");
 

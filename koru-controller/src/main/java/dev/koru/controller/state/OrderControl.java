@@ -96,6 +96,9 @@ public final class OrderControl {
         }
         if (order.getRolloutId() == 0) {
             RecoveryControl.recallUnregisteredModel(state, order.getDigest());
+        } else if (state.getRecoveredOrderIdsList().contains(order.getOrderId())) {
+            // A later view has returned what remains of this rollback, which a retry may have superseded.
+            return true;
         }
         BitSet earlierHolders = Lineages.findCohorts(
                 state.getLineages(),

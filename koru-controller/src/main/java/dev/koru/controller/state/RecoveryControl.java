@@ -94,6 +94,12 @@ public final class RecoveryControl {
             }
         }
         recoverRollbacks(transaction, superseded);
+        if (transaction.hasFourthLevel()) {
+            Set<Long> orderIds = new TreeSet<>(lost.getSettledOrderIdsList());
+            orderIds.addAll(state.getRecoveredOrderIdsList());
+            state.getRevocations().getSettledOrderIdsList().forEach(orderIds::remove);
+            state.clearRecoveredOrderIds().addAllRecoveredOrderIds(orderIds);
+        }
     }
 
     /** From level 3, the name of a token or key that the state lacks is kept, because a later restore can bring it back. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.koru.api.ErrorCode;
 import dev.koru.controller.proto.ChangeAccess;
+import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.TokenRecord;
@@ -150,6 +151,40 @@ class RecoveryControlTest {
                 Commands.applyCommand(fixture.getState(), OrderControl.createCommand(fixture.getState(), order)));
 
         assertThat(fixture.formatDesiredModels()).isEqualTo("v1 v1 v1 - - - - -");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orderThatALostRetrySupersededKeepsTheRetriedModel(boolean precedesBaseline) {
+        ControllerState backup = fixture.getState();
+        fixture.startRollout("release", "v2", false);
+        RevertOrder order = OrderBuilder.createOrder(
+                        fixture.getState(),
+                        Commands.createCommand("admin")
+                                .setRollBack(RollBack.newBuilder().setRollout("release"))
+                                .build())
+                .clearCommand()
+                .build();
+        saveOrder(order);
+        fixture.startRollout("retry", "v2", true);
+        for (int stage = 0; stage < 3; stage++) {
+            fixture.advanceRollout("retry");
+        }
+        ViewUpdate view = captureAssignments();
+        fixture.setState(recoverView(Generations.createRecoveredState(backup, Instant.EPOCH), view));
+
+        if (precedesBaseline) {
+            saveOrder(order);
+        }
+        fixture.setBaseline("v2", 0, 1, 2);
+        saveOrder(order);
+
+        assertThat(fixture.formatDesiredModels()).isEqualTo("v2 v2 v2 - - - - -");
+    }
+
+    private void saveOrder(RevertOrder order) {
+        Command command = OrderControl.createCommand(fixture.getState(), order);
+        fixture.setState(OrderControl.settleOrder(Commands.applyCommand(fixture.getState(), command), command));
     }
 
     @Test
