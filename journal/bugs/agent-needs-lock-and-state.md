@@ -8,3 +8,5 @@
 state, it does not know which models are revoked, and a later write would replace the only record of them. No alternative was built.
 
 A read-only or full disk, and any other single unreadable file, do not stop the agent.
+
+**Test.** `AgentDaemonTest.startsWithAnUnopenableLockFile`, an expected failure. The failed disk has none.

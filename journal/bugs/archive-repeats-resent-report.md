@@ -11,3 +11,5 @@
 **Test.** `ArchiveReaderTest.reportThatIsResentAfterARecoveryIsInOneWindow`.
 
 **Cost.** An export decodes the segments that a recovery has superseded even if they are outside its window. After a rebuild or a recovery from an empty disk, those are all earlier ones.
+
+**Remains.** The cluster's own exports. `ReplicaRecoveryTest.reportThatIsResentAfterARecoveryIsInOneExportWindow` is the expected failure.

@@ -12,4 +12,4 @@ all of its events and a part of its measured values; the exports have everything
 
 No report counts twice, and no confirmed report is lost. In the first case the gate and the exports have the report.
 
-**Test.** `clients/python/tests/test_known_issues.py`, an expected failure.
+**Test.** `clients/python/tests/test_known_issues.py` and `ReportCollectorTest.alternatingNamesLoseNoMeasuredValue`, both expected failures. The power loss has none.

@@ -15,3 +15,6 @@ three given attempts of a good model look like that with a probability of at mos
 **Test.** `HookSwitchTest.thirdLateFailureInARowCountsIfTheFallbackMeetsItsDeadlines`.
 
 **Cost.** One more run of `activate` in each attempt of such a hook. The gate learns of the failure about 30 s later than with exit code 75.
+
+**Remains.** A hook that misses most deadlines of both models, and declines with the code of its failures, gives the same results for a good and a failing model.
+`HookSwitchTest.thirdLateFailureInARowCountsIfTheHookMissesEveryDeadline` is the expected failure.

@@ -15,3 +15,4 @@
 **Rare metrics.** A pooled probe also bets on counts that are capped near their expected values, so that one obstruction cannot decide it. That gained little: collisions x10 at 2,000 robots escaped in 5 of 20 trials, against 6 before, and x5 at 500 robots in 16, against 17. Obstructions cause most of those events, and the harm adds about 200 in two days.
 
 **Remains.** An event of a randomized comparison carries about (ln r)² / 8 nats for a ratio r, and a rollback needs about 10. For x1.35 that is 900 events, or over an hour of a fleet of 2,000 robots with 0.5 an hour, after a detection that needs about as many. `GateKnownIssuesTest` keeps the cases whose 6 hours can be too short.
+The original scenarios still escape too: x4 on one robot in seven of 2,000 in 4 of 49 trials, and the only site of 600 robots in 8 of 100 (seeds from 1).

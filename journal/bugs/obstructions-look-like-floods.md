@@ -20,3 +20,4 @@
 **What failed.** Omitting only the probes let such floods add up to a pooled `gross_harm` alarm, in 4 of 40 trials. A limit of 24 events a minute, tested every 10 s, was exceeded by chance in most obstructions.
 
 **Remains.** The first row still has 50 probes per trial, and `7ed38c35` held only 11 of 40 on other seeds. Counting three robots instead of the flooding ones changed nothing.
+`GateKnownIssuesTest.obstructionsInCohortsOfThreeHoldNoStageForTwoDays` is the expected failure.

@@ -29,3 +29,5 @@ Harm adds 128 nats an hour, or one in 28 s. Probing a good canary in at most a t
 
 A cohort with one takeover in five hours expects two an hour at x10, and a blocked aisle gives it more. Its harm can therefore still outlast the stages, and is left to the watch.
 `GateKnownIssuesTest` has both cases.
+
+The original quiet cohort, `regressions/quiet-cohort-x10.yaml`, is improved and not fixed. With the seeds from 1, 4 of 62 trials had an escape, and 11 more ended with the cohort off the candidate but without a rollback or a promotion.

@@ -11,3 +11,4 @@
 **Test.** `CriticalEventsTest.readsTheEventsOfANewGenerationFromItsStart` and `FleetCountsTest.replacesTheCountsAtOnceWhenARecoverySetsTheLogClockBack`.
 
 **Remains.** A recovered log may still have the events that were counted, so a cohort keeps the larger of its two counts and not their sum. With a threshold above 1, a rebuild can therefore lose as many events as that cohort had before it.
+`CriticalEventsTest.addsTheEventsOfARebuiltPartitionToThoseBeforeTheRebuild` is the expected failure.

@@ -13,5 +13,6 @@
 **Cost.** A partition keeps each robot's last stop in memory. Snapshots omit it, so it needs no feature level, and a restored replica needs two further stops.
 
 **Remains.** With restarts at random times, about 9 of 100 simulated trials take longer than nine minutes. In most of them a probe had taken the canaries off the candidate before their second restart.
+Seeds 1 to 100 now have 3 such trials. `GateKnownIssuesTest.restartLoopIsRolledBackWithinNineMinutes` is the expected failure.
 
 **Rejected.** Counting a repeated restart as a crash: two power cuts at a site would roll back a promoted model there.

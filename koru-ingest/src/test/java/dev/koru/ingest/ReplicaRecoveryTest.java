@@ -9,6 +9,7 @@ import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.ReplicaStatus;
 import dev.koru.protocol.wire.ReportQuery;
+import dev.koru.protocol.wire.StoredReport;
 import dev.koru.protocol.wire.ViewUpdate;
 import dev.koru.runtime.Disk;
 import dev.koru.testkit.SimulatedDisk;
@@ -368,6 +369,32 @@ class ReplicaRecoveryTest {
         cluster.waitForFullReplication();
 
         assertAll(() -> cluster.verifyStoredReports(reportCount + 3));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void reportThatIsResentAfterARecoveryIsInOneExportWindow() throws IOException {
+        cluster.waitForFullReplication();
+        cluster.getMachine("c").kill();
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        cluster.storeReports(TestFleet.createReportFrame(0, 5001, 1));
+        long windowEndMillis = 1
+                + cluster.verifyStoredReports(reportCount + 1).stream()
+                        .mapToLong(StoredReport::getArrivalEpochMillis)
+                        .max()
+                        .orElseThrow();
+
+        destroyNode("a");
+        destroyNode("b");
+        IngestNode.forceRecovery(cluster.getDisk("c").getRoot(), "c", 0, 2);
+        cluster.startNode("c");
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.storeReports(TestFleet.createReportFrame(0, 5001, 1));
+        List<StoredReport> laterReports = cluster.exportReports(
+                        ReportQuery.newBuilder().setFromEpochMillis(windowEndMillis))
+                .getReportsList();
+
+        assertAll(() -> assertThat(laterReports).isEmpty());
     }
 
     @Test

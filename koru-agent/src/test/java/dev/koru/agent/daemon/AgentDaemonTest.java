@@ -2,6 +2,7 @@ package dev.koru.agent.daemon;
 
 import static dev.koru.agent.FakeCluster.MODEL_A;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.agent.FakeCluster;
 import dev.koru.agent.local.ControlSocket;
@@ -28,6 +29,8 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The daemon's control socket, with a gateway that never answers. */
 @EnabledOnOs(OS.LINUX)
@@ -198,6 +201,18 @@ class AgentDaemonTest {
             daemon = null;
             Files.move(otherDirectory.resolve("original"), file, StandardCopyOption.REPLACE_EXISTING);
         }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void startsWithAnUnopenableLockFile() throws IOException {
+        daemon.close();
+        daemon = null;
+        Path lockFile = directory.root().resolve("lock");
+        Files.delete(lockFile);
+        Files.createSymbolicLink(lockFile, lockFile);
+
+        assertAll(() -> daemon = new AgentDaemon(directory));
     }
 
     private SocketChannel connect() throws IOException {

@@ -1,6 +1,7 @@
 package dev.koru.agent.daemon;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.agent.FakeCluster;
 import dev.koru.agent.control.ControlProcess;
@@ -35,6 +36,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Real hooks and watchdogs. The file {@code running} names the model that the robot runs, or {@code none}. */
 @EnabledOnOs(OS.LINUX)
@@ -237,6 +240,18 @@ class HookSwitchTest implements ControlProcess.Listener {
         failAfterGrantDeadline(timelyHook);
 
         assertThat(events).contains("failed new");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void thirdLateFailureInARowCountsIfTheHookMissesEveryDeadline() throws Exception {
+        runModel("good");
+
+        for (int attempt = 0; attempt < 3; attempt++) {
+            failAfterGrantDeadline("[[ -z $KORU_GRANT_DEADLINE_MILLIS ]] || exit 1; switch");
+        }
+
+        assertAll(() -> assertThat(events).contains("failed new"));
     }
 
     /** {@code activate} saves the deadline of the candidate in the file {@code expired}, and exits with 1 after it. */

@@ -1,6 +1,7 @@
 package dev.koru.agent.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.protobuf.ByteString;
 import dev.koru.agent.storage.MemoryStorage;
@@ -27,11 +28,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Random reports, gaps, names and outages. The frames must describe exactly what was submitted. */
 class ReportCollectorTest {
@@ -95,6 +99,27 @@ class ReportCollectorTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void alternatingNamesLoseNoMeasuredValue() {
+        int reportCount = 500;
+        for (int index = 0; index < reportCount; index++) {
+            simulation.runFor(Duration.ofMillis(20));
+            submitReport(
+                    20,
+                    createReadings(index % 2, 0).stream()
+                            .map(reading -> MetricReading.ofValue(reading.name(), 1))
+                            .toList());
+        }
+        simulation.runFor(Duration.ofSeconds(60));
+        assertThat(summaries.stream().mapToInt(Summary::getReportCount).sum()).isEqualTo(reportCount);
+
+        int valueCount =
+                summaries.stream().mapToInt(ReportCollectorTest::countValues).sum();
+
+        assertAll(() -> assertThat(valueCount).isEqualTo(reportCount * FAMILY_SIZE));
+    }
+
+    @Test
     void eventsOfOver64NamesGetSeveralSummaries() {
         for (int index = 0; index < 100; index++) {
             submitReport(
@@ -106,6 +131,24 @@ class ReportCollectorTest {
         simulation.runFor(Duration.ofSeconds(10));
 
         assertThat(summaries).hasSize(100).allSatisfy(this::checkSummary);
+    }
+
+    private static int countValues(Summary summary) {
+        AtomicInteger valueCount = new AtomicInteger();
+        int nameCount = MetricNames.parseNames(summary.getMetricNames()).names().size();
+        byte[] metrics = summary.getMetrics().toByteArray();
+        MetricSummaryReader.readMetrics(metrics, 0, metrics.length, nameCount, new MetricSummaryReader.Listener() {
+            @Override
+            public void onCounter(int nameIndex, int count) {
+                throw new AssertionError("no report has counters");
+            }
+
+            @Override
+            public void onValues(int nameIndex, int count, double maximum, double sample) {
+                valueCount.addAndGet(count);
+            }
+        });
+        return valueCount.get();
     }
 
     /** The counter at {@code eventIndex} is 1, if there is one. */

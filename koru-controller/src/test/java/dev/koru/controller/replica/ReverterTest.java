@@ -4,6 +4,7 @@ import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
@@ -41,6 +42,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class ReverterTest {
     private final ControllerCluster cluster = ControllerCluster.createWithFleet();
@@ -254,13 +257,21 @@ class ReverterTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void isolatedReplicaSendsNoOrderForARevokedToken() {
+        ScriptedGateway gateway = new ScriptedGateway();
+        revokeTokenWhileTheFollowerIsIsolated("former");
+
+        assertThatThrownBy(() -> cluster.await(requestRollback(follower, new MutationContext("former", "key"))))
+                .isInstanceOf(ApiException.class);
+
+        assertAll(() -> assertThat(gateway.orders).isEmpty());
+    }
+
+    @Test
     void orderOfARevokedTokenIsSettledWithoutARollback() {
         ScriptedGateway gateway = new ScriptedGateway();
-        cluster.mutate((api, context) ->
-                api.access().createToken(context, new TokenRequest("former", Role.OPERATOR, "1".repeat(64), null)));
-        cluster.runSeconds(1);
-        cluster.isolateController(follower);
-        cluster.mutate((api, context) -> api.access().revokeToken(context, "former"));
+        revokeTokenWhileTheFollowerIsIsolated("former");
 
         assertFails(
                 ErrorCode.REVERTING,
@@ -390,6 +401,14 @@ class ReverterTest {
 
     private CompletableFuture<RolloutStatus> requestRollback(String nodeName, MutationContext context) {
         return cluster.getApi(nodeName).rollouts().rollBack(context, "release", new RollbackRequest(List.of(), null));
+    }
+
+    private void revokeTokenWhileTheFollowerIsIsolated(String tokenName) {
+        cluster.mutate((api, context) ->
+                api.access().createToken(context, new TokenRequest(tokenName, Role.OPERATOR, "1".repeat(64), null)));
+        cluster.runSeconds(1);
+        cluster.isolateController(follower);
+        cluster.mutate((api, context) -> api.access().revokeToken(context, tokenName));
     }
 
     private void restartAlone(String nodeName) {

@@ -3,6 +3,7 @@ package dev.koru.gate.rollout;
 import static dev.koru.gate.rollout.SimulatedFleet.CANDIDATE_MODEL_ID;
 import static dev.koru.gate.rollout.SimulatedFleet.COLLISION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.gate.count.CountedCohort;
 import dev.koru.gate.count.FleetCounts;
@@ -15,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Events that arrive together: from before the rollout (e), from its stages (s) and from its watch (w). */
 class CriticalEventsTest {
@@ -51,20 +54,21 @@ class CriticalEventsTest {
     void readsTheEventsOfANewGenerationFromItsStart(String batch, String newBatch, boolean rollsBack) {
         addEvents(fleet.gate.getSummaries(), batch);
         fleet.runFor(Duration.ofSeconds(2));
-        PartitionCounter rebuilt = new PartitionCounter();
-        rebuilt.configure(List.of(new CountedCohort(0, 1, List.of(5))), List.of(COLLISION));
-        rebuilt.advanceTime(fleet.nowMillis);
-        addEvents(rebuilt, newBatch);
-        FleetCounts counts = new FleetCounts();
-        counts.setGeneration(0, 2);
-        counts.applyUpdate(0, rebuilt.createUpdate(0), fleet.nowMillis);
 
-        Gate gate = new Gate(fleet.gate.getPlan(), counts, fleet.nowMillis);
-        gate.restore(fleet.gate.getSaved(), fleet.nowMillis);
+        assertThat(countRollbacksAfterRebuild(newBatch)).isEqualTo(rollsBack ? 1 : 0);
+    }
 
-        assertThat(gate.decide(fleet.nowMillis, fleet.gate.getConditions(), 1).stream()
-                        .flatMap(step -> step.getRollbacksList().stream()))
-                .hasSize(rollsBack ? 1 : 0);
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void addsTheEventsOfARebuiltPartitionToThoseBeforeTheRebuild() {
+        addEvents(fleet.gate.getSummaries(), "ws");
+        fleet.runFor(Duration.ofSeconds(2));
+        fleet.assertNoRollback();
+
+        // This event is 1 ms later than the counted one.
+        long rollbackCount = countRollbacksAfterRebuild("s");
+
+        assertAll(() -> assertThat(rollbackCount).isEqualTo(1));
     }
 
     @Test
@@ -100,6 +104,22 @@ class CriticalEventsTest {
         addEvents(restored, "wwsww");
 
         assertThat(restored.createSnapshot()).isEqualTo(counter.createSnapshot());
+    }
+
+    private long countRollbacksAfterRebuild(String newBatch) {
+        PartitionCounter rebuilt = new PartitionCounter();
+        rebuilt.configure(List.of(new CountedCohort(0, 1, List.of(5))), List.of(COLLISION));
+        rebuilt.advanceTime(fleet.nowMillis);
+        addEvents(rebuilt, newBatch);
+        FleetCounts counts = new FleetCounts();
+        counts.setGeneration(0, 2);
+        counts.applyUpdate(0, rebuilt.createUpdate(0), fleet.nowMillis);
+
+        Gate gate = new Gate(fleet.gate.getPlan(), counts, fleet.nowMillis);
+        gate.restore(fleet.gate.getSaved(), fleet.nowMillis);
+        return gate.decide(fleet.nowMillis, fleet.gate.getConditions(), 1).stream()
+                .flatMap(step -> step.getRollbacksList().stream())
+                .count();
     }
 
     private void assertRollbackAtTwoEvents() {

@@ -3,6 +3,7 @@ package dev.koru.gate.rollout;
 import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static dev.koru.gate.rollout.SimulatedFleet.multiplyTakeovers;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.gate.count.FleetCounts;
 import dev.koru.protocol.wire.Evidence;
@@ -15,6 +16,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Harm after the promotion that is small, builds up slowly, or coincides with a probe. */
 class WatchEscapesTest {
@@ -34,6 +37,20 @@ class WatchEscapesTest {
                 multiplyTakeovers(1 + 0.5 * robotsPerHarmedRobot, robot -> robot.robotId % robotsPerHarmedRobot == 0));
 
         assertThat(fleet.awaitRollback(Duration.ofHours(6)).getCohortIdsList()).isEmpty();
+    }
+
+    /** An import that extends the watch replaces the gate in the same way. Without that, the rise is rolled back. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void rollsBackARiseOfAHalfAlthoughTheGateIsRecreatedEveryTenMinutes() {
+        fleet.setBehavior(multiplyTakeovers(1.5, robot -> true));
+
+        for (int minutes = 0; minutes < 360 && fleet.listRollbacks().isEmpty(); minutes += 10) {
+            fleet.gate.failOver();
+            fleet.runUntil(() -> !fleet.listRollbacks().isEmpty(), Duration.ofMinutes(10));
+        }
+
+        assertAll(() -> assertThat(fleet.listRollbacks()).isNotEmpty());
     }
 
     @Test

@@ -11,9 +11,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
 /**
- * Open bugs of the gate, each with a file in {@code scenarios/gate/known-issues}. Only a failure in {@code assertAll} is
- * expected. A test ends as soon as it has failed. A scenario must show its bug in at least a tenth of the trials, so
- * that the test still fails after a change of the random draws.
+ * Open bugs of the gate, each with a file in {@code scenarios/gate}. Only a failure in {@code assertAll} is expected.
+ * A test ends as soon as it has failed. Its trials must include several that show the bug, so that it still fails
+ * after a change of the random draws.
  */
 class GateKnownIssuesTest {
     private static final int TRIAL_COUNT = 100;
@@ -26,6 +26,12 @@ class GateKnownIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void tenfoldHarmInACohortWithOneTakeoverAnHourDoesNotEscape() {
+        assertNoEscapeInRegression("quiet-cohort-x10", TRIAL_COUNT);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void harmAtTheOnlySiteDoesNotEscape() {
         assertNoEscape("only-site");
     }
@@ -34,6 +40,25 @@ class GateKnownIssuesTest {
     @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void harmToOneRobotInSevenDoesNotEscape() {
         assertNoEscape("mild-rise");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void harmAtTheOnlySiteOf600RobotsDoesNotEscape() {
+        assertNoEscape("only-site-600");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void harmToOneRobotInSevenOf2000DoesNotEscape() {
+        assertNoEscape("mild-rise-2000");
+    }
+
+    /** The bug shows in about 3% of the trials, so this test needs more of them to fail reliably. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void restartLoopIsRolledBackWithinNineMinutes() {
+        assertNoEscapeInRegression("restart-loop", 1000);
     }
 
     @Test
@@ -80,15 +105,43 @@ class GateKnownIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void undeclaredBadFirstMinuteRollsBackAtMostOnePercent() {
+        assertAtMostTrials(
+                TRIAL_COUNT / 100,
+                "bad-first-minute",
+                result -> !result.rollbacks().isEmpty());
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void obstructionsInCohortsOfThreeHoldNoStageForTwoDays() {
+        assertNoHold("tiny-cohort-obstructions");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void smallFleetPassesEachStageWithinAWeek() {
+        assertNoHold("small-fleet");
+    }
+
+    private static void assertNoHold(String scenarioName) {
         assertAtMostTrials(
                 0,
-                "small-fleet",
+                scenarioName,
                 result -> !result.promoted() && result.rollbacks().isEmpty());
     }
 
     private static void assertNoEscape(String scenarioName) {
         assertAtMostTrials(0, scenarioName, result -> getHarm(result).escaped());
+    }
+
+    private static void assertNoEscapeInRegression(String scenarioName, int trialCount) {
+        List<Long> violatingSeeds = SeededTrials.listViolatingSeeds(
+                "regressions/" + scenarioName,
+                trialCount,
+                0,
+                result -> getHarm(result).escaped());
+        assertAll(() -> assertThat(violatingSeeds).isEmpty());
     }
 
     private static void assertTimelyRevert(String scenarioName) {

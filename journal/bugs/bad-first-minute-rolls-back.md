@@ -1,0 +1,11 @@
+# A model that is worse only for its first minute is rolled back (open)
+
+**Found by** the project's own measurements.
+
+**Symptom.** All incidents rise tenfold for a minute after each robot's switch, and the release declares no warm-up. At 2,000 robots, 20 of 20 trials had a rollback.
+
+**Cause.** The gate must revert wide, gross harm within 30 s. Until the minute ends, such a model sends the same reports as one that stays bad.
+
+**Why it remains.** A probe before the rollback [tells them apart for one canary](shock-in-an-early-canary.md). That was not tried for a whole stage. A release avoids the rollback by declaring `warm_up_seconds`.
+
+**Test.** `GateKnownIssuesTest.undeclaredBadFirstMinuteRollsBackAtMostOnePercent`, an expected failure.
