@@ -12,4 +12,4 @@
 
 **Test.** `RollbackControlTest.rolledBackModelDoesNotReturnWhenTheLastOtherOneIsRecalled` and `rollbackPagesIfTheOnlyOtherModelWasRolledBack`; `OperatorHistoryTest`.
 
-**Cost.** Needs feature level 4. Robots that get the recall's order before its saved decision start the revoked fallback, and leave it when the decision arrives.
+**Cost.** Needs feature level 4. For the time before the decision is saved, see [recall-order-starts-revoked-fallback](recall-order-starts-revoked-fallback.md).

@@ -27,7 +27,7 @@ final class OrderReach {
         this.sessions = sessions;
     }
 
-    /** Returns whether {@code order} affects cohorts of {@code view}, and no robot of those has a connection to this gateway. */
+    /** Returns whether cohorts of {@code order} have its model in {@code view}, and it affects no robot of this gateway. */
     boolean missesAffectedRobots(RevertOrder order, FleetView view) {
         if (eventLoop.getTimeMillis() >= cacheEndMillis) {
             cacheEndMillis = eventLoop.getTimeMillis() + CACHE_MILLIS;
@@ -38,12 +38,19 @@ final class OrderReach {
                             view.findRobot(name).ifPresent(placement -> connectedCohortIds.set(placement.cohortId())));
         }
         return resultsByOrderId.computeIfAbsent(order.getOrderId(), absent -> {
-            int[] affectedIds = findAffectedCohorts(order, view);
-            return affectedIds.length > 0 && IntStream.of(affectedIds).noneMatch(connectedCohortIds::get);
+            int[] holderIds = findHolderCohorts(order, view);
+            return holderIds.length > 0
+                    && IntStream.of(holderIds)
+                            .filter(connectedCohortIds::get)
+                            .mapToObj(cohortId -> view.getState(cohortId).getSaved())
+                            .noneMatch(desired ->
+                                    CohortState.getTargetDigest(desired).isEmpty()
+                                            || CohortState.matchesState(order, desired));
         });
     }
 
-    private static int[] findAffectedCohorts(RevertOrder order, FleetView view) {
+    /** Returns the cohorts of {@code order} that may run its model, from whichever rollout. */
+    private static int[] findHolderCohorts(RevertOrder order, FleetView view) {
         FleetTable fleet = view.getClusterView().fleet();
         return IntStream.range(0, fleet.getCohortsCount())
                 .filter(cohortId -> {

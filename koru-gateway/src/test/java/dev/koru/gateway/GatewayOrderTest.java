@@ -60,6 +60,19 @@ class GatewayOrderTest {
     }
 
     @Test
+    void robotWithTheModelFromAnotherRolloutIsNotAffected() {
+        fixture.connectAgent("canary", Hello.newBuilder());
+
+        fixture.sendFromController(signOrder(GatewayFixture.ROLLOUT_ID + 1, GatewayFixture.NODE_CREDENTIALS));
+        fixture.runForMillis(500);
+
+        assertThat(fixture.controllerRequests)
+                .filteredOn(ControllerRequest::hasStoredOrderId)
+                .extracting(ControllerRequest::getMissesAffectedRobots)
+                .containsOnly(true);
+    }
+
+    @Test
     void omitsAnUnchangedDirectiveFromAnOrder() {
         GatewayFixture.Robot robot = fixture.connectAgent("canary", Hello.newBuilder());
 

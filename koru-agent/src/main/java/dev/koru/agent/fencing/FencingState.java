@@ -94,6 +94,7 @@ final class FencingState {
         AgentState.Builder next = state.toBuilder();
         boolean accepted = update.hasDirective() && isAcceptable(directive);
         if (accepted) {
+            recordRevokedFallbacks(next, directive);
             next.setClusterId(directive.getClusterId())
                     .setHighestStamp(directive.getStamp())
                     .setSiteId(directive.getStableSiteId())
@@ -119,6 +120,10 @@ final class FencingState {
                     .filter(Objects::nonNull)
                     .forEach(next::addSavedOrders);
             retainSavedOrders(next);
+            if (update.getSettledOrderIdsCount() > 0) {
+                // A rejected order may have kept the robot on a revoked fallback.
+                ModelSlots.applyDirective(next.clearHeldOrders().addAllHeldOrders(orders.values()), directive);
+            }
         }
         next.clearHeldOrders().addAllHeldOrders(selectHeldOrders(orders.values(), activations));
         ModelSlots.applyHeldOrders(next);
@@ -256,6 +261,18 @@ final class FencingState {
                 .filter(order -> state.getRevokedModelIdsList().contains(ModelDigests.toModelId(order.getDigest())))
                 .toList();
         state.clearSavedOrders().addAllSavedOrders(keepNewest(orders, MAX_SAVED_ORDERS));
+    }
+
+    /** Call it while {@code state} still has the cohort of the previous directive. */
+    private static void recordRevokedFallbacks(AgentState.Builder state, Directive directive) {
+        DesiredState desired = directive.getDesired();
+        Set<String> digests = new LinkedHashSet<>(ModelSlots.listFallbackDigests(desired));
+        digests.retainAll(desired.getRevokedDigestsList());
+        if (state.getCohortId() == directive.getStableCohortId()) {
+            digests.addAll(state.getRevokedFallbackDigestsList());
+        }
+        digests.remove(desired.getKnownGood().getDigest());
+        state.clearRevokedFallbackDigests().addAllRevokedFallbackDigests(digests);
     }
 
     private static void recordRevocations(AgentState.Builder state, DesiredState desired) {

@@ -37,7 +37,7 @@ final class ModelSlots {
                 slot -> !isRevoked(slot, directive)
                         || (isKnownGood(state.getKnownGood(), desired)
                                 && listFallbackDigests(desired).contains(slot.getDigest())));
-        if (isRevoked(state.getKnownGood(), directive)) {
+        if (isRevoked(state.getKnownGood(), directive) && !anticipatesOrders(state, desired)) {
             replaceKnownGood(
                     state,
                     streamSpareSlots(state)
@@ -103,6 +103,10 @@ final class ModelSlots {
     }
 
     static void applyHeldOrders(AgentState.Builder state) {
+        if (skipsRevokedFallbacks(state)) {
+            retainFallbacks(
+                    state, slot -> !state.getRevokedFallbackDigestsList().contains(slot.getDigest()));
+        }
         if (isForbidden(
                 state, state.getPrevious().getDigest(), state.getPrevious().getRolloutId())) {
             state.clearPrevious();
@@ -227,6 +231,33 @@ final class ModelSlots {
                 && !suspect.getDigest().isEmpty()
                 && suspect.getDigest().equals(state.getKnownGood().getDigest())
                 && state.getFallbacksList().stream().anyMatch(slot -> isKnownGood(slot, desired));
+    }
+
+    /** Returns whether the held orders, once saved, end the revocation of the robot's model, because no other is left. */
+    private static boolean anticipatesOrders(AgentStateOrBuilder state, DesiredState desired) {
+        List<String> fallbacks = listFallbackDigests(desired);
+        int index = fallbacks.indexOf(state.getKnownGood().getDigest());
+        return index >= 0
+                && isWithdrawn(state, desired.getKnownGood().getDigest(), getPromotingRolloutId(desired))
+                && fallbacks.subList(0, index).stream()
+                        .allMatch(digest ->
+                                isWithdrawn(state, digest, RevertOrders.getFallbackRolloutId(desired, digest)));
+    }
+
+    private static boolean isWithdrawn(AgentStateOrBuilder state, String digest, long rolloutId) {
+        return streamOrders(state)
+                .anyMatch(order -> !isFourthLevelRecall(order) && RevertOrders.matchesModel(order, digest, rolloutId));
+    }
+
+    private static boolean skipsRevokedFallbacks(AgentStateOrBuilder state) {
+        return streamOrders(state)
+                .anyMatch(order -> isFourthLevelRecall(order)
+                        && order.getDigest().equals(state.getKnownGood().getDigest()));
+    }
+
+    /** Such a recall never returns to a revoked model. Orders have an issue time from feature level 4. */
+    private static boolean isFourthLevelRecall(RevertOrder order) {
+        return order.getRolloutId() == 0 && order.getIssueEpochMillis() != 0;
     }
 
     private static Stream<ModelSlot> streamPrevious(AgentStateOrBuilder state) {

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RevertOrderTest extends SingleRobotFixture {
@@ -111,6 +112,48 @@ class RevertOrderTest extends SingleRobotFixture {
         assertThat(robot.switchedDigests).containsExactly(MODEL_A.getDigest(), MODEL_B.getDigest(), null);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, true, true", "false, true, false", "true, false, false"})
+    void recallSkipsARevokedFallbackFromTheFourthLevel(boolean fourthLevel, boolean revoked, boolean expectsStop) {
+        promoteWithFallback(revoked);
+        // Later directives of a connection omit the revocations that were sent.
+        cluster.publishState(PROMOTED);
+        cluster.runSeconds(1);
+
+        sendOrder(
+                FakeCluster.signOrder(ORDER.toBuilder().clearRolloutId().setIssueEpochMillis(fourthLevel ? 1 : 0)),
+                cluster.directive);
+        cluster.runSeconds(30);
+
+        assertThat(robot.switchedDigests)
+                .containsExactly(MODEL_A.getDigest(), MODEL_B.getDigest(), expectsStop ? null : MODEL_A.getDigest());
+    }
+
+    @Test
+    void unsavedRollbackKeepsTheRobotOnItsRevokedLastFallback() {
+        promoteWithFallback(true);
+
+        sendOrder(FakeCluster.signOrder(ORDER.toBuilder().setIssueEpochMillis(1)), cluster.directive);
+        cluster.sendDirective(cluster.directive);
+        cluster.runSeconds(30);
+
+        robot.assertSwitches(MODEL_A, MODEL_B, MODEL_A);
+    }
+
+    @Test
+    void robotLeavesTheRevokedFallbackOnceTheRollbackIsRejected() {
+        promoteWithFallback(true);
+        sendOrder(ORDER, cluster.directive);
+        cluster.granting = false;
+
+        cluster.settledOrderIds.add(ORDER.getOrderId());
+        cluster.sendDirective(cluster.directive);
+        cluster.runSeconds(1);
+
+        assertThat(robot.switchedDigests)
+                .containsExactly(MODEL_A.getDigest(), MODEL_B.getDigest(), MODEL_A.getDigest(), null);
+    }
+
     @Test
     void ignoresOrdersOfOtherRolloutsCohortsAndClusters() {
         activateCandidate();
@@ -185,6 +228,18 @@ class RevertOrderTest extends SingleRobotFixture {
         cluster.runSeconds(5);
 
         assertThat(robot.getGateway().carriedOrders).isEqualTo(saved ? List.of(ORDER) : List.of());
+    }
+
+    /** A rolled-back downgrade leaves its model as a revoked fallback. */
+    private void promoteWithFallback(boolean revokesFallback) {
+        activateCandidate();
+        cluster.publishState(PROMOTED);
+        cluster.runSeconds(5);
+        if (revokesFallback) {
+            cluster.publishState(
+                    PROMOTED.toBuilder().addRevokedDigests(MODEL_A.getDigest()).build());
+            cluster.runSeconds(5);
+        }
     }
 
     private void sendOrder(RevertOrder order, Directive directive) {
