@@ -12,6 +12,6 @@ before the baseline it always revoked the model. Nothing told it from the rollba
 
 **Still open** if the order returns before any later view, or if the view returns below feature level 4. The model then needs another retry. The order alone cannot show that a retry followed.
 
-**Test.** `RecoveryControlTest.orderThatALostRetrySupersededKeepsTheRetriedModel`.
+**Test.** `RecoveryControlTest.orderThatALostRetrySupersededKeepsTheRetriedModel`. `orderThatReturnsBeforeAnyViewKeepsTheRetriedModel` is the expected failure.
 
 **Cost.** A state field and a log rule of feature level 4: 8 bytes for each order that a restore has lost.

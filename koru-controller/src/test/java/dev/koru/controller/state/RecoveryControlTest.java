@@ -2,6 +2,7 @@ package dev.koru.controller.state;
 
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.protobuf.ByteString;
 import dev.koru.api.ErrorCode;
@@ -21,6 +22,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class RecoveryControlTest {
     private final StateFixture fixture = new StateFixture();
@@ -157,6 +160,35 @@ class RecoveryControlTest {
     @ValueSource(booleans = {false, true})
     void orderThatALostRetrySupersededKeepsTheRetriedModel(boolean precedesBaseline) {
         ControllerState backup = fixture.getState();
+        RevertOrder order = rollBackAndPromoteARetry();
+        ViewUpdate view = captureAssignments();
+        fixture.setState(recoverView(Generations.createRecoveredState(backup, Instant.EPOCH), view));
+
+        if (precedesBaseline) {
+            saveOrder(order);
+        }
+        fixture.setBaseline("v2", 0, 1, 2);
+        saveOrder(order);
+
+        assertThat(fixture.formatDesiredModels()).isEqualTo("v2 v2 v2 - - - - -");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void orderThatReturnsBeforeAnyViewKeepsTheRetriedModel() {
+        ControllerState backup = fixture.getState();
+        RevertOrder order = rollBackAndPromoteARetry();
+        fixture.setState(Generations.createRecoveredState(backup, Instant.EPOCH));
+        fixture.setBaseline("v2", 0, 1, 2);
+        assertThat(fixture.formatDesiredModels()).isEqualTo("v2 v2 v2 - - - - -");
+
+        saveOrder(order);
+
+        assertAll(() -> assertThat(fixture.formatDesiredModels()).isEqualTo("v2 v2 v2 - - - - -"));
+    }
+
+    /** Returns the order of the rollback. */
+    private RevertOrder rollBackAndPromoteARetry() {
         fixture.startRollout("release", "v2", false);
         RevertOrder order = OrderBuilder.createOrder(
                         fixture.getState(),
@@ -170,16 +202,7 @@ class RecoveryControlTest {
         for (int stage = 0; stage < 3; stage++) {
             fixture.advanceRollout("retry");
         }
-        ViewUpdate view = captureAssignments();
-        fixture.setState(recoverView(Generations.createRecoveredState(backup, Instant.EPOCH), view));
-
-        if (precedesBaseline) {
-            saveOrder(order);
-        }
-        fixture.setBaseline("v2", 0, 1, 2);
-        saveOrder(order);
-
-        assertThat(fixture.formatDesiredModels()).isEqualTo("v2 v2 v2 - - - - -");
+        return order;
     }
 
     private void saveOrder(RevertOrder order) {
