@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -15,6 +16,9 @@ public final class RareValues {
 
     /** A stage does not wait for values that would take longer than this at the rate so far. */
     private static final long MAX_WAIT_MILLIS = Duration.ofDays(2).toMillis();
+
+    /** An arm does not send the value if it has too few where the other arm's rate predicts this many. */
+    private static final double MAX_PREDICTED_VALUE_COUNT = 50;
 
     private final Period period;
     private final Origin origin;
@@ -48,6 +52,8 @@ public final class RareValues {
         double valueCount =
                 Arrays.stream(rows).mapToDouble(this::countValuesWithRecent).sum();
         return !hasEnoughValues()
+                && !lacksMetric(true)
+                && !lacksMetric(false)
                 && valueCount * armShare * (double) MAX_WAIT_MILLIS > MIN_ARM_VALUE_COUNT * (double) elapsedMillis;
     }
 
@@ -67,10 +73,23 @@ public final class RareValues {
         return Math.min(sumValueCounts(true), sumValueCounts(false)) >= MIN_ARM_VALUE_COUNT;
     }
 
+    /** Returns whether an arm would never get its values, as if only one model sends them or its robots have no such sensor. */
+    private boolean lacksMetric(boolean canary) {
+        double otherCount = sumValueCounts(!canary);
+        return sumValueCounts(canary) < MIN_ARM_VALUE_COUNT
+                && otherCount >= MIN_ARM_VALUE_COUNT
+                && otherCount * sumArm(canary, origin::getWorkingSeconds)
+                        > MAX_PREDICTED_VALUE_COUNT * sumArm(!canary, origin::getWorkingSeconds);
+    }
+
     private double sumValueCounts(boolean canary) {
+        return sumArm(canary, this::countValues);
+    }
+
+    private double sumArm(boolean canary, IntToDoubleFunction valueByRow) {
         return Arrays.stream(rows)
                 .filter(row -> period.getDraw().isCanary(row) == canary)
-                .mapToDouble(this::countValues)
+                .mapToDouble(valueByRow)
                 .sum();
     }
 

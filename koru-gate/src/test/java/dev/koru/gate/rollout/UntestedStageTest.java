@@ -212,6 +212,21 @@ class UntestedStageTest {
         assertThat(fleet.gate.getSaved().stageIndex()).isEqualTo(expectedStageIndex);
     }
 
+    /** Only the candidate sends the value, or the robots of the pilot site lack its sensor. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void doesNotWaitForAValueThatOneArmNeverSends(boolean sentByCanaries) {
+        fleet.importHistory(age -> 1);
+        fleet.setBehavior(robot -> {
+            if (sentByCanaries ? robot.onCandidate : robot.cohort.siteId() != 0) {
+                robot.cycleTime = 1;
+            }
+        });
+        fleet.start(createValueSpec(createPilotStage()));
+        fleet.runUntil(this::hasPassedFirstStage, Duration.ofHours(2));
+        assertThat(hasPassedFirstStage()).isTrue();
+    }
+
     @Test
     void holdsASuspectedValueThatAFreezeKeepsFromItsProbe() {
         fleet.setBehavior(robot -> robot.cycleTime = robot.onCandidate ? 50 : 1);
