@@ -10,4 +10,4 @@
 
 **Test.** `MovedOfflineRobotTest`.
 
-**Cost.** One more round of partition queries if the selected cohorts have robots that were ever moved. While one of them has no status, the query needs every partition.
+**Cost.** One more round of partition queries if the selected cohorts have robots that were ever moved between partitions. While one of them has no status, the query needs every partition.

@@ -40,12 +40,26 @@ final class RobotCounter {
                         < inventory.getCohortRobotCounts(cohortId)));
     }
 
-    void addOfflineRobot(RobotStatusPage.Robot robot) {
+    /** Returns those of {@code cohortIds} that have a robot that is not connected. */
+    BitSet selectCohortsWithAbsentRobots(BitSet cohortIds) {
+        return Cohorts.toSet(cohortIds.stream()
+                .filter(cohortId -> countsByCohort.getOrDefault(cohortId, List.of()).stream()
+                                .mapToInt(ObservedModels.Count::getConnectedRobotCount)
+                                .sum()
+                        < inventory.getCohortRobotCounts(cohortId)));
+    }
+
+    void applyFormerStatuses(FormerStatuses statuses) {
+        statuses.lastRows().values().forEach(robot -> addOfflineCount(robot, 1));
+        statuses.outdatedRows().values().forEach(robot -> addOfflineCount(robot, -1));
+    }
+
+    private void addOfflineCount(RobotStatusPage.Robot robot, int count) {
         countsByCohort
                 .computeIfAbsent(robot.getCohortId(), absent -> new ArrayList<>())
                 .add(ObservedModels.Count.newBuilder()
                         .setModelId(robot.getStatus().getRunningModelId())
-                        .setOfflineRobotCount(1)
+                        .setOfflineRobotCount(count)
                         .build());
     }
 
@@ -98,6 +112,7 @@ final class RobotCounter {
         counts.forEach(count -> robotCounts.merge(
                 count.getModelId(), count.getConnectedRobotCount() + count.getOfflineRobotCount(), Integer::sum));
         return robotCounts.entrySet().stream()
+                .filter(entry -> entry.getValue() > 0)
                 .map(entry -> new RobotCounts.ModelCount(
                         models.getName(entry.getKey()), models.findDigest(entry.getKey()), entry.getValue()))
                 .sorted(Comparator.comparingInt(count -> -count.robotCount()))

@@ -29,9 +29,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +40,8 @@ public final class RobotService implements RobotApi {
     private final RequestExecutor requests;
     private final PartitionCaller partitions;
     private final PartitionTracker tracker;
+
+    private record Observations(List<ObservedModels> partitions, boolean current) {}
 
     public RobotService(RequestExecutor requests, PartitionCaller partitions, PartitionTracker tracker) {
         this.requests = requests;
@@ -50,24 +52,29 @@ public final class RobotService implements RobotApi {
     @Override
     public CompletableFuture<List<RobotCounts>> countRobots(RobotCountsQuery query) {
         return requests.readState()
-                .thenCombine(requests.callOnReplica(tracker::listObservedModels), (state, observed) -> {
-                    if (observed.size() < state.getTopology().getPartitionsCount()) {
-                        throw new ApiException(
-                                ErrorCode.UNAVAILABLE,
-                                "an ingest partition has not reported its robots; see 'koru cluster status'");
-                    }
-                    return countRobots(state, observed, query);
-                })
-                .thenCompose(Function.identity());
+                .thenCompose(state -> requests.callOnReplica(() -> new Observations(
+                                tracker.listObservedModels(),
+                                tracker.hasCurrentObservations(
+                                        state.getTopology().getPartitionsCount())))
+                        .thenCompose(observed -> countRobots(state, observed, query)));
     }
 
     private CompletableFuture<List<RobotCounts>> countRobots(
-            ControllerState state, List<ObservedModels> observed, RobotCountsQuery query) {
+            ControllerState state, Observations observed, RobotCountsQuery query) {
+        if (observed.partitions().size() < state.getTopology().getPartitionsCount()) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "an ingest partition has not reported its robots; see 'koru cluster status'");
+        }
         BitSet cohortIds = selectCohorts(state, query.site(), null, null);
-        RobotCounter counter = new RobotCounter(state, observed);
-        return FormerStatuses.fetchStatuses(createReader(state), counter.selectIncompleteCohorts(cohortIds))
+        RobotCounter counter = new RobotCounter(state, observed.partitions());
+        // The last counts of a silent partition still serve, unless they lack a robot that was moved.
+        BitSet queriedCohortIds = observed.current()
+                ? counter.selectCohortsWithAbsentRobots(cohortIds)
+                : counter.selectIncompleteCohorts(cohortIds);
+        return FormerStatuses.fetchStatuses(createReader(state), queriedCohortIds)
                 .thenApply(statuses -> {
-                    statuses.values().forEach(counter::addOfflineRobot);
+                    counter.applyFormerStatuses(statuses);
                     return query.site() == null ? counter.countSites() : counter.countCohorts(cohortIds);
                 });
     }
@@ -82,7 +89,7 @@ public final class RobotService implements RobotApi {
             boolean needsConnection = query.state() == LiveState.CONNECTED || query.state() == LiveState.STUCK;
             return FormerStatuses.fetchStatuses(reader, needsConnection ? new BitSet() : cohortIds)
                     .thenCompose(formerStatuses -> reader.queryOwnPartitions(
-                                    cohortIds, convertQuery(query, formerStatuses.size()))
+                                    cohortIds, convertQuery(query, formerStatuses.lastRows().size()))
                             .thenApply(page -> buildPage(state, query, page, formerStatuses)));
         });
     }
@@ -150,23 +157,24 @@ public final class RobotService implements RobotApi {
         return query.cursor() == null ? 0 : Integer.parseInt(query.cursor());
     }
 
-    /** The partitions take the robots of {@code formerStatuses} for never connected, although they are offline. */
     private static LiveRobotPage buildPage(
             ControllerState state,
             LiveRobotQuery query,
             RobotStatusPage page,
-            Map<Integer, RobotStatusPage.Robot> formerStatuses) {
+            FormerStatuses formerStatuses) {
+        Map<Integer, RobotStatusPage.Robot> lastRows = formerStatuses.lastRows();
+        Set<Integer> statuslessIds = formerStatuses.getStatuslessIds();
         NavigableMap<Integer, RobotStatusPage.Robot> rows = new TreeMap<>();
         page.getRobotsList()
                 .forEach(row -> rows.put(
-                        row.getRobotId(), row.hasStatus() ? row : formerStatuses.getOrDefault(row.getRobotId(), row)));
+                        row.getRobotId(), row.getConnected() ? row : lastRows.getOrDefault(row.getRobotId(), row)));
         int matchCount = page.getMatchCount();
         if (query.state() == LiveState.OFFLINE) {
-            formerStatuses.forEach(rows::putIfAbsent);
-            matchCount += formerStatuses.size();
+            lastRows.forEach(rows::putIfAbsent);
+            matchCount += statuslessIds.size();
         } else if (query.state() == LiveState.NEVER_CONNECTED) {
-            rows.keySet().removeAll(formerStatuses.keySet());
-            matchCount = Math.max(rows.size(), matchCount - formerStatuses.size());
+            rows.keySet().removeAll(statuslessIds);
+            matchCount = Math.max(rows.size(), matchCount - statuslessIds.size());
         }
         List<RobotStatusPage.Robot> robots =
                 List.copyOf(rows.tailMap(getStartRobotId(query)).values());

@@ -61,7 +61,7 @@ final class TimelineBuilder {
                 records.stream()
                         .filter(record -> cohortId != Cohorts.RETIRED && record.getCohortId() == cohortId)
                         .findFirst()
-                        .map(record -> record.hasStatus()
+                        .map(record -> record.getConnected()
                                 ? record
                                 : FormerStatuses.findLastStatus(records, cohortId)
                                         .orElse(record))
