@@ -8,6 +8,6 @@
 
 **Fix.** The command has the server check every later batch, with `POST /v1/incidents/preview`, before it posts the first. So an invalid row refuses the whole file. If a step fails after an earlier one has taken effect, as in an outage, the exit code is 7, and the message names the effect.
 
-**Test.** `CommandOutcomesIT.invalidRowOfALaterBatchOfIncidentsRefusesTheWholeFile`.
+**Test.** `CommandOutcomesIT.invalidRowOfALaterBatchOfIncidentsRefusesTheWholeFile`, and `PostIncidentsCommandTest` for outages.
 
 **Cost.** One more request per 1,000 rows after the first 1,000.

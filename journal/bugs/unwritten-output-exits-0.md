@@ -9,5 +9,3 @@
 **Fix.** Every command checks it at the end, prints an error, and exits with 1 unless it has another failure to report.
 
 **Test.** `LauncherIT.failsIfTheResultCannotBeWritten`.
-
-**Cost.** A pipe whose reader exits early, such as `head`, can now give that error.

@@ -18,6 +18,9 @@ import dev.koru.cli.robot.RobotCommand;
 import dev.koru.cli.rollout.RolloutCommand;
 import dev.koru.cli.server.ServerCommand;
 import dev.koru.cli.webhook.WebhookCommand;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +40,10 @@ import picocli.CommandLine.ParseResult;
         description = "Staged rollout and automatic rollback of control models for robot fleets.",
         synopsisSubcommandLabel = "COMMAND")
 public final class Koru {
+    // S_IFMT and S_IFIFO of stat(2).
+    private static final int FILE_TYPE_MASK = 0xF000;
+    private static final int FILE_TYPE_PIPE = 0x1000;
+
     private static final Set<String> API_GROUPS = Set.of(
             "audit",
             "cluster",
@@ -103,11 +110,20 @@ public final class Koru {
         List<CommandLine> commands = parseResult.asCommandLineList();
         CommandLine command = commands.get(commands.size() - 1);
         command.getOut().flush();
-        if (!System.out.checkError()) {
+        if (!System.out.checkError() || isOutputPipe()) {
             return exitCode;
         }
         command.getErr().println("error: the command has run, but its standard output could not be written");
         return exitCode == ExitCodes.SUCCESS ? ExitCodes.FAILURE : exitCode;
+    }
+
+    /** A write to a pipe fails only if its reader, such as {@code head}, has exited. That has its own exit code. */
+    private static boolean isOutputPipe() {
+        try {
+            return ((int) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode") & FILE_TYPE_MASK) == FILE_TYPE_PIPE;
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     /** Builds only the subcommand {@code verb} if the group has it and is not itself executable. */

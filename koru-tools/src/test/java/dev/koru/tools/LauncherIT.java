@@ -7,6 +7,7 @@ import dev.koru.cli.common.ExitCodes;
 import dev.koru.server.local.KoruLauncher;
 import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,6 +39,21 @@ class LauncherIT {
 
         assertThat(process.getErrorStream()).asString(UTF_8).contains("standard output could not be written");
         assertThat(process.waitFor()).isEqualTo(ExitCodes.FAILURE);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void succeedsIfTheReaderOfItsPipeHasExited() throws Exception {
+        Process process = KoruLauncher.createProcess(List.of("fleet", "validate", "/dev/stdin"))
+                .start();
+
+        process.getInputStream().close();
+        try (OutputStream input = process.getOutputStream()) {
+            input.write("robot_id,site,hardware_revision,task\n1,a,x,pick\n".getBytes(UTF_8));
+        }
+
+        assertThat(process.getErrorStream()).asString(UTF_8).doesNotContain("error");
+        assertThat(process.waitFor()).isZero();
     }
 
     @ParameterizedTest

@@ -95,7 +95,7 @@ final class RawRobotConnection implements Closeable {
         socket.close();
     }
 
-    private static SSLContext createTlsContext(Credentials credentials) throws IOException, GeneralSecurityException {
+    static SSLContext createTlsContext(Credentials credentials) throws IOException, GeneralSecurityException {
         char[] password = "test".toCharArray();
         KeyStore store = KeyStore.getInstance("JKS");
         store.load(null, null);

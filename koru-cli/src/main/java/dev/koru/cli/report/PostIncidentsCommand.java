@@ -58,8 +58,10 @@ final class PostIncidentsCommand extends ApiCommand {
                 client.call(ReportEndpoints.PREVIEW_INCIDENTS, selectBatch(incidents, offset));
             }
         } catch (ApiException e) {
-            // Only a server of an earlier release, which lacks the endpoint, answers not_found.
-            if (e.code() != ErrorCode.NOT_FOUND) {
+            // A server of an earlier release lacks the endpoint. It answers not_found without reading the body, which
+            // can
+            // reset the connection first.
+            if (e.code() != ErrorCode.NOT_FOUND && e.code() != ErrorCode.OUTCOME_UNKNOWN) {
                 throw e;
             }
         }

@@ -36,7 +36,8 @@ record FormerStatuses(Map<Integer, RobotStatusPage.Robot> lastRows, Map<Integer,
                         reader,
                         page.getRobotsList().stream()
                                 .filter(row -> Optional.ofNullable(moveStamps.get(row.getRobotId()))
-                                        .filter(stamp -> Stamps.isOlder(row.getStatus().getConfirmedStamp(), stamp))
+                                        .filter(stamp ->
+                                                Stamps.isOlder(row.getStatus().getConfirmedStamp(), stamp))
                                         .isPresent())
                                 .toList()));
     }

@@ -89,7 +89,9 @@ public final class RobotService implements RobotApi {
             boolean needsConnection = query.state() == LiveState.CONNECTED || query.state() == LiveState.STUCK;
             return FormerStatuses.fetchStatuses(reader, needsConnection ? new BitSet() : cohortIds)
                     .thenCompose(formerStatuses -> reader.queryOwnPartitions(
-                                    cohortIds, convertQuery(query, formerStatuses.lastRows().size()))
+                                    cohortIds,
+                                    convertQuery(
+                                            query, formerStatuses.lastRows().size()))
                             .thenApply(page -> buildPage(state, query, page, formerStatuses)));
         });
     }
@@ -158,10 +160,7 @@ public final class RobotService implements RobotApi {
     }
 
     private static LiveRobotPage buildPage(
-            ControllerState state,
-            LiveRobotQuery query,
-            RobotStatusPage page,
-            FormerStatuses formerStatuses) {
+            ControllerState state, LiveRobotQuery query, RobotStatusPage page, FormerStatuses formerStatuses) {
         Map<Integer, RobotStatusPage.Robot> lastRows = formerStatuses.lastRows();
         Set<Integer> statuslessIds = formerStatuses.getStatuslessIds();
         NavigableMap<Integer, RobotStatusPage.Robot> rows = new TreeMap<>();
