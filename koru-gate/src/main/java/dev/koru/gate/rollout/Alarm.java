@@ -22,6 +22,7 @@ record Alarm(
     private static final String FLOOD_NOTE =
             "Many robots have events without a pause, and the debounce drops nearly all of them.";
 
+    private static final String STOPS_NOTE = "Most robots have shut down or restarted on the candidate.";
     private static final String MILD_RISE_NOTE = "The rise is small, but it has lasted.";
 
     static Alarm ofRule(Evidence.Rule rule, int scope, int metric, String note) {
@@ -43,14 +44,7 @@ record Alarm(
 
     /** Returns a suspicion of robots that have stopped. No count of incidents shows them. */
     static Alarm ofStops(int scope, int metric, double observedCount, double expectedCount) {
-        return new Alarm(
-                Evidence.Rule.RULE_DETECTOR,
-                scope,
-                metric,
-                observedCount,
-                expectedCount,
-                null,
-                "Most robots have shut down or restarted on the candidate.");
+        return new Alarm(Evidence.Rule.RULE_DETECTOR, scope, metric, observedCount, expectedCount, null, STOPS_NOTE);
     }
 
     /** Returns a suspicion of the {@link MildRiseDetector}. */
@@ -61,6 +55,10 @@ record Alarm(
 
     boolean isMild() {
         return note.equals(MILD_RISE_NOTE);
+    }
+
+    boolean concernsStops() {
+        return note.equals(STOPS_NOTE);
     }
 
     boolean isFlood() {

@@ -106,6 +106,9 @@ final class Detectors {
         if (kind == IncidentKind.TIMELY && !locallyProbedCohorts.get(cohort)) {
             grossHarm.addCandidateEvent(cohort, metric);
         }
+        if (layout.isAvailability(metric) && context.assignments.isProbed(cohort)) {
+            return;
+        }
         if (watched[cohort] && kind != IncidentKind.RECOUNT) {
             repeats.addEvent(cohort, metric, kind.isCounted());
             mildRises.addEvent(cohort, metric);
@@ -270,8 +273,9 @@ final class Detectors {
         if (!context.assignments.isProbed(cohort) && onCandidate) {
             locallyProbedCohorts.clear(cohort);
         }
+        // A probe of stops can take hours, and tests no other metric.
         watched[cohort] = onCandidate
-                && !context.assignments.isProbed(cohort)
+                && (!context.assignments.isProbed(cohort) || context.stopProbeCohorts.get(cohort))
                 && (workingCounts[cohort] > 0
                         || context.observations.getCohort(cohort).isKnown());
         for (int metric = 0; metric < metricCount; metric++) {

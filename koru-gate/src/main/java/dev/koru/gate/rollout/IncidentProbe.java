@@ -203,6 +203,9 @@ final class IncidentProbe extends Probe {
         if (suspicion.isFlood()) {
             return yieldsToFlood(suspicion.metric());
         }
+        if (state.getStartedByStops() && !layout.isAvailability(suspicion.metric())) {
+            return true;
+        }
         return state.getMild()
                 ? layout.isPooled(suspicion.scope())
                 : suspicion.metric() == state.getMetric()
@@ -424,7 +427,9 @@ final class IncidentProbe extends Probe {
      */
     boolean pointsToCandidate() {
         if (isAwaitingRobots()) {
-            return getElapsedMillis() >= TIMEOUT_MILLIS;
+            // Operators restart robots that a model has stopped. A shutdown that lasts for a day is a weekend or a
+            // holiday.
+            return !state.getStartedByStops() && getElapsedMillis() >= TIMEOUT_MILLIS;
         }
         double robotShare =
                 (double) streamCohorts().map(context.layout::getRobotCount).sum()

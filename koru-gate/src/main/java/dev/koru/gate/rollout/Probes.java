@@ -280,7 +280,10 @@ final class Probes {
     private void addProbe(int number, Probe probe) {
         probes.put(number, probe);
         IntPredicate floodMetrics = probe::yieldsToFlood;
-        probe.state.getCohortsList().forEach(cohort -> context.preemptingFloodMetrics[cohort] = floodMetrics);
+        for (int cohort : probe.state.getCohortsList()) {
+            context.preemptingFloodMetrics[cohort] = floodMetrics;
+            context.stopProbeCohorts.set(cohort, probe.state.getStartedByStops());
+        }
     }
 
     private boolean isUnprobedCanary(int cohort) {
@@ -372,6 +375,7 @@ final class Probes {
                 .setSuspectedRatio(suspicion.getRatio())
                 .setStartUnverifiedMillis(context.observations.getUnverifiedMillis())
                 .setMild(suspicion.isMild())
+                .setStartedByStops(suspicion.concernsStops())
                 .setScheduled(scheduled);
         decision.addNotice(
                 GateStep.Notice.Kind.KIND_PROBE_STARTED,

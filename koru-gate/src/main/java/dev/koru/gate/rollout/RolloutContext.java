@@ -41,6 +41,9 @@ final class RolloutContext {
     /** By cohort, the metrics whose flood would take it out of its probe. Meaningless for a cohort that is in none. */
     final IntPredicate[] preemptingFloodMetrics;
 
+    /** The cohorts whose probe was started by stops. Meaningless for a cohort that is in none. */
+    final BitSet stopProbeCohorts = new BitSet();
+
     /** By cohort * metric count + metric. */
     private final Map<Integer, SiteComparison> siteComparisons = new HashMap<>();
 

@@ -7,6 +7,7 @@ import dev.koru.gate.count.PartitionCounter;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -98,6 +99,44 @@ class StopRulesTest {
 
         fleet.assertNoRollback();
         assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED)).isNotEmpty();
+    }
+
+    /** A candidate may have taken the links down, but a fleet that stays shut down for a day after a page is off on purpose. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheCandidateIfTheWatchEndsDuringAShutdownButNotDuringASilence(boolean orderly) {
+        fleet.importHistory(age -> 1);
+        fleet.startWatch(createSpec().setWatchMillis(Duration.ofHours(25).toMillis()));
+        int flags = orderly ? PartitionCounter.STOPPED : 0;
+
+        fleet.setBehavior(new Shutdowns(robot -> true, Duration.ZERO, Duration.ofDays(3), flags));
+        fleet.runUntil(fleet.gate::hasEnded, Duration.ofHours(26));
+
+        assertThat(fleet.gate.hasEnded()).isTrue();
+        assertThat(fleet.listCandidateCohortIds()).hasSize(orderly ? COHORT_COUNT : 0);
+    }
+
+    /** Two restarts of all agents start a probe of the fleet, whose periods last for half an hour. */
+    @Test
+    void probesARiseOfTakeoversDuringAProbeOfStops() {
+        fleet.importHistory(age -> 1);
+        fleet.startWatch(createSpec());
+        fleet.setBehavior(
+                new Shutdowns(robot -> true, Duration.ofMinutes(30), Duration.ofSeconds(20), PartitionCounter.STOPPED));
+        fleet.awaitNotice(GateStep.Notice.Kind.KIND_PROBE_STARTED, Duration.ofMinutes(62));
+        fleet.setBehavior(robot -> {});
+        fleet.runFor(Duration.ofMinutes(5));
+        int siteId = fleet.listCandidateCohortIds().get(0) / SimulatedFleet.COHORTS_PER_SITE;
+        int[] harmedIds = fleet.listCandidateCohortIds().stream()
+                .filter(id -> id / SimulatedFleet.COHORTS_PER_SITE == siteId)
+                .mapToInt(Integer::intValue)
+                .toArray();
+
+        fleet.setBehavior(SimulatedFleet.multiplyTakeovers(15, robot -> robot.cohort.siteId() == siteId));
+
+        assertThat(fleet.runUntil(
+                        () -> Arrays.stream(harmedIds).noneMatch(fleet.gate::isOnCandidate), Duration.ofMinutes(15)))
+                .isTrue();
     }
 
     @Test
