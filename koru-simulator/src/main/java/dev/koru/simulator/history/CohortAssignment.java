@@ -3,6 +3,7 @@ package dev.koru.simulator.history;
 import dev.koru.api.Stamp;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -10,7 +11,7 @@ import java.util.function.Predicate;
 
 /** What the decisions through one stamp allow in one cohort. It assumes that no two rollouts have the same model. */
 final class CohortAssignment {
-    private final Set<Long> promotedModelIds = new HashSet<>();
+    private final List<Long> promotedModelIds = new ArrayList<>();
     private final Set<Long> withdrawnModelIds = new HashSet<>();
     private final Set<Long> probedModelIds = new HashSet<>();
     private long canaryModelId;
@@ -39,6 +40,13 @@ final class CohortAssignment {
         return promotedModelIds.contains(modelId) && !withdrawnModelIds.contains(modelId);
     }
 
+    /** Returns whether both models are promoted in the cohort, and {@code successorId} later than {@code modelId}. */
+    boolean isSuperseded(long modelId, long successorId) {
+        return isPromoted(modelId)
+                && isPromoted(successorId)
+                && promotedModelIds.indexOf(successorId) > promotedModelIds.indexOf(modelId);
+    }
+
     private void applyDecision(Decision decision, boolean listsCohort) {
         long modelId = DecisionLog.getModelId(decision);
         switch (decision.kind()) {
@@ -48,7 +56,7 @@ final class CohortAssignment {
                 promotedModelIds.add(modelId);
                 endCandidate(modelId);
             }
-            case RECALL -> promotedModelIds.remove(modelId);
+            case RECALL -> promotedModelIds.removeIf(promotedId -> promotedId == modelId);
             default -> {}
         }
         if (listsCohort) {

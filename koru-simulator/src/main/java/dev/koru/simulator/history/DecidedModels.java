@@ -81,7 +81,10 @@ record DecidedModels(History history, DecisionLog log, Bounds bounds) implements
                 .isPresent();
     }
 
-    /** A robot must leave a model that its directive no longer names, unless a later one names it again. */
+    /**
+     * A robot must leave a model that its directive no longer names, unless a later one names it again. The change from a
+     * known-good model to a later promotion is no revert: it needs a download and a grant, so it has no deadline.
+     */
     private void checkOldArm(
             RobotTimeline robot,
             ReceivedDirective previous,
@@ -89,14 +92,16 @@ record DecidedModels(History history, DecisionLog log, Bounds bounds) implements
             long timeMillis,
             Violations violations) {
         long deadlineMillis = timeMillis + bounds.revertMillis();
+        CohortAssignment assignment = log.getAssignment(next.getCohortId(), DecisionLog.getStamp(next));
         for (Activation activation : robot.getActivations()) {
             long modelId = activation.modelId();
             if (activation.startMillis() <= timeMillis
                     && Math.min(activation.revertStartMillis(), history.endMillis()) > deadlineMillis
                     && namesModel(previous, modelId)
                     && !namesModel(next, modelId)
-                    && log.getAssignment(next.getCohortId(), DecisionLog.getStamp(next))
-                            .allowsCandidate(modelId)
+                    && assignment.allowsCandidate(modelId)
+                    && !(modelId == previous.getKnownGoodModelId()
+                            && assignment.isSuperseded(modelId, next.getKnownGoodModelId()))
                     && robot.getEvents().stream()
                             .noneMatch(event -> event.getTimeMillis() >= timeMillis
                                     && event.getTimeMillis() <= deadlineMillis

@@ -1,6 +1,7 @@
 package dev.koru.simulator.history;
 
 import static dev.koru.simulator.history.HistoryFixture.CANDIDATE;
+import static dev.koru.simulator.history.HistoryFixture.COHORT_ID;
 import static dev.koru.simulator.history.HistoryFixture.OLD_MODEL;
 import static dev.koru.simulator.history.HistoryFixture.createDirective;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DecidedModelsTest {
+    private static final long OTHER_MODEL = 0x44;
+
     private final HistoryFixture history = new HistoryFixture();
 
     @Test
@@ -52,6 +55,41 @@ class DecidedModelsTest {
         history.addEvent(5_000).setDirective(createDirective(1, 11, 0));
 
         assertThat(history.findBrokenRules()).containsExactlyInAnyOrder(Rule.OLD_ARM_IGNORED);
+    }
+
+    @Test
+    void acceptsASlowChangeFromAProbedModelToALaterPromotion() {
+        promoteAndProbeCandidate();
+        history.saveDecision(6_000, DecisionKind.PROMOTE, 1, 14, COHORT_ID, OTHER_MODEL);
+        history.addEvent(6_000).setDirective(createDirective(1, 14, 0).setKnownGoodModelId(OTHER_MODEL));
+
+        assertThat(history.findBrokenRules()).isEmpty();
+    }
+
+    @Test
+    void rejectsARobotThatIgnoresADemotionToAnEarlierPromotion() {
+        history.saveDecision(0, DecisionKind.PROMOTE, 1, 11, COHORT_ID, OTHER_MODEL);
+        promoteAndProbeCandidate();
+        history.addEvent(5_000).setDirective(createDirective(1, 13, 0).setKnownGoodModelId(OTHER_MODEL));
+
+        assertThat(history.findBrokenRules()).containsExactlyInAnyOrder(Rule.OLD_ARM_IGNORED);
+    }
+
+    @Test
+    void rejectsARobotThatKeepsAProbedCandidateAfterALaterPromotion() {
+        promoteAndProbeCandidate();
+        history.addEvent(5_000).setDirective(createDirective(1, 13, CANDIDATE));
+        history.saveDecision(6_000, DecisionKind.PROMOTE, 1, 14, COHORT_ID, OTHER_MODEL);
+        history.addEvent(6_000).setDirective(createDirective(1, 14, 0).setKnownGoodModelId(OTHER_MODEL));
+
+        assertThat(history.findBrokenRules()).contains(Rule.OLD_ARM_IGNORED);
+    }
+
+    private void promoteAndProbeCandidate() {
+        history.activateCandidate(100);
+        history.saveDecision(1_000, DecisionKind.PROMOTE, 1, 12);
+        history.receiveGrant(1_000, 1_020, createDirective(1, 12, 0).setKnownGoodModelId(CANDIDATE));
+        history.saveDecision(5_000, DecisionKind.PROBE_START, 1, 13);
     }
 
     @Test

@@ -50,6 +50,10 @@ public final class HistoryFixture {
     }
 
     public void saveDecision(long timeMillis, DecisionKind kind, long epoch, long index, int cohortId) {
+        saveDecision(timeMillis, kind, epoch, index, cohortId, CANDIDATE);
+    }
+
+    void saveDecision(long timeMillis, DecisionKind kind, long epoch, long index, int cohortId, long modelId) {
         HexFormat hex = HexFormat.of();
         decisions.add(new Decision(
                 decisions.size() + 1,
@@ -62,7 +66,7 @@ public final class HistoryFixture {
                 "release",
                 decisions.size() + 1,
                 1,
-                hex.toHexDigits(CANDIDATE).repeat(4),
+                hex.toHexDigits(modelId).repeat(4),
                 List.of(cohortId),
                 "",
                 List.of(),
