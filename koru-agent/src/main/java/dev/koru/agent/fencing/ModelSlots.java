@@ -175,7 +175,9 @@ final class ModelSlots {
             adoptSlot(state.getKnownGoodBuilder(), directive);
         }
         for (ModelSlot.Builder slot : spareSlots) {
-            if (isKnownGood(slot, desired) || listFallbackDigests(desired).contains(slot.getDigest())) {
+            if (isKnownGood(slot, desired)
+                    || listFallbackDigests(desired).contains(slot.getDigest())
+                    || desired.getOlderFallbackDigestsList().contains(slot.getDigest())) {
                 adoptSlot(slot, directive);
             } else if (!slot.hasCohortId()
                     || (slot.getCohortId() == directive.getStableCohortId()

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -97,6 +98,19 @@ class CohortHistoryTest extends SingleRobotFixture {
         assertThat(robot.control.getRunningDigest()).isEqualTo(MODEL_B.getDigest());
     }
 
+    @Test
+    void movedRobotEntersAStoredModelThatItsNewCohortHadBeforeItsFallbacks() {
+        promoteModels(MODEL_A, MODEL_B);
+        moveRobot(cohorts.get(1));
+        cohort.history().add(MODEL_A);
+        IntStream.range(1, 4).forEach(size -> cohort.history().add(FakeCluster.createManifest(new byte[size])));
+        cohort.revokeModel(MODEL_B);
+
+        publishWithoutGrants();
+
+        assertThat(robot.control.getRunningDigest()).isEqualTo(MODEL_A.getDigest());
+    }
+
     static LongStream listSeeds() {
         return LongStream.range(0, Long.getLong("koru.agent.seeds", 100));
     }
@@ -131,6 +145,10 @@ class CohortHistoryTest extends SingleRobotFixture {
             if (after == null) {
                 assertThat(listDigests(stored.stream()))
                         .noneMatch(digest -> named.contains(digest) && !digest.equals(before));
+                // In a cohort without a model, the robot has dropped what its source revoked.
+                assertThat(listDigests(stored.stream().filter(Predicate.not(source.revoked()::contains))))
+                        .noneMatch(digest ->
+                                listDigests(cohort.history().stream()).contains(digest) && !digest.equals(before));
             } else if (!after.equals(before)) {
                 assertThat(listDigests((named.isEmpty() ? source : cohort).history().stream()))
                         .contains(after);
@@ -198,6 +216,8 @@ class CohortHistoryTest extends SingleRobotFixture {
         if (!named.isEmpty()) {
             desired.setKnownGood(named.get(0)).addAllFallbacks(named.subList(1, named.size()));
         }
+        listDigests(cohort.history().stream().filter(model -> !named.contains(model)))
+                .forEach(desired::addOlderFallbackDigests);
         listDigests(formerCohorts.stream().flatMap(former -> former.revoked().stream()))
                 .forEach(digest -> desired.addFormerRevokedModelIds(ModelDigests.toModelId(digest)));
         cluster.publishDirective(

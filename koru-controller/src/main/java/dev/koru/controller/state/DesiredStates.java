@@ -155,6 +155,12 @@ public final class DesiredStates {
                 .forEach(digest -> desired.addFallbacks(
                                 Models.getModel(state, digest).getManifest())
                         .addFallbackRolloutIds(Lineages.getRevertibleRolloutId(lineage, digest)));
+        if (FeatureLevels.hasFourthLevel(state.getSettings())) {
+            Lineages.listFallbacks(lineage).stream()
+                    .skip(MAX_FALLBACK_COUNT)
+                    .filter(digest -> !lineage.getRevokedDigestsList().contains(digest))
+                    .forEach(desired::addOlderFallbackDigests);
+        }
         long rolloutId =
                 Lineages.getRevertibleRolloutId(lineage, desired.getKnownGood().getDigest());
         return desired.setRolloutId(rolloutId).setKnownGoodRolloutId(rolloutId);

@@ -9,6 +9,7 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.protocol.wire.DesiredState;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,6 +17,8 @@ import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks the directives after each command of random histories against the decisions that were saved. */
 class DesiredStatesTest {
@@ -38,6 +41,19 @@ class DesiredStatesTest {
             }
             assertThat(statesBeforeWithdrawal).doesNotContain(fixture.getDesiredState(cohortId));
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0", "4, 1"})
+    void listsTheHistoryBeforeTheFallbacksFromTheFourthLevel(int featureLevel, int expectedCount) {
+        StateFixture fixture = new StateFixture(featureLevel);
+        for (String model : List.of("second", "third", "fourth")) {
+            fixture.registerModel(model, false);
+            fixture.promoteModel(model, model);
+        }
+
+        assertThat(fixture.getDesiredState(0).getOlderFallbackDigestsList())
+                .isEqualTo(Collections.nCopies(expectedCount, "v1"));
     }
 
     private static long countWithdrawals(ControllerState state, int cohortId) {
