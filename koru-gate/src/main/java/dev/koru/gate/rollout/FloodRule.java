@@ -314,6 +314,12 @@ final class FloodRule {
     }
 
     private int countFloodingRobots(int cohort, int metric, boolean candidate) {
+        return countFloodingRobots(context, cohort, metric, candidate);
+    }
+
+    /** Returns the flooding robots of {@code cohort} on the candidate, or on all other models. */
+    static int countFloodingRobots(RolloutContext context, int cohort, int metric, boolean candidate) {
+        Layout layout = context.layout;
         CohortCounts counts = context.observations.getCohort(cohort);
         int candidateCount = counts.countFloodingRobots(
                 layout.getMetricId(metric), layout.getSpec().getCandidateModelId());

@@ -1,7 +1,5 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.CohortCounts;
-import dev.koru.gate.count.RobotGauge;
 import dev.koru.gate.proto.ProbeRecordOrBuilder;
 import dev.koru.protocol.wire.Evidence;
 import java.util.Arrays;
@@ -60,6 +58,15 @@ final class Reversal {
     /** A rise began with the stage if its probe started within this time after the warm-up. */
     private static final long MAX_ONSET_MILLIS = 900_000;
 
+    /** No obstruction floods this many robots. */
+    private static final int MIN_WIDE_FLOOD_ROBOT_COUNT = 6;
+
+    // A robot floods until the debounce after its last event, so a flood that ends with the washout is gone at the
+    // first
+    // of these times. One that begins after the second need not be due to the switch.
+    private static final long MIN_FLOOD_PHASE_MILLIS = 35_000;
+    private static final long MAX_FLOOD_PHASE_MILLIS = 120_000;
+
     private final RolloutContext context;
     private final ProbeRecordOrBuilder probe;
     private final int metric;
@@ -100,6 +107,13 @@ final class Reversal {
 
     Verdict computeVerdict() {
         long phaseMillis = context.getTimeMillis() - startMillis;
+        if (onCandidate && phaseMillis <= MAX_FLOOD_PHASE_MILLIS && hasFloodOnCandidateOnly()) {
+            return phaseMillis < MIN_FLOOD_PHASE_MILLIS ? Verdict.OPEN : Verdict.HARM;
+        }
+        // The robots bring their floods along to the old model, until the debounce after their last events.
+        if (!onCandidate && phaseMillis < context.assignments.getProbeWashoutMillis() && hasWideFlood(false)) {
+            return Verdict.OPEN;
+        }
         if (phaseMillis >= PHASE_TIMEOUT_MILLIS || (phaseMillis > 0 && hasFlood()) || counts.concentrated()) {
             return Verdict.INCONCLUSIVE;
         }
@@ -199,14 +213,29 @@ final class Reversal {
 
     /** The debounce drops nearly all events of a flood, so the counts would look usual. */
     private boolean hasFlood() {
-        int metricId = context.layout.getMetricId(metric);
-        return Arrays.stream(cohorts).anyMatch(cohort -> {
-            CohortCounts robots = context.observations.getCohort(cohort);
-            int candidateCount = robots.countFloodingRobots(
-                    metricId, context.layout.getSpec().getCandidateModelId());
-            int floodingCount = onCandidate ? candidateCount : robots.countFloodingRobots(metricId) - candidateCount;
-            return 3 * floodingCount > robots.getRobotCount(RobotGauge.WORKING);
-        });
+        return Arrays.stream(cohorts).anyMatch(cohort -> isFlooded(cohort, onCandidate));
+    }
+
+    private boolean hasWideFlood(boolean candidate) {
+        return Arrays.stream(cohorts)
+                .anyMatch(cohort -> isFlooded(cohort, candidate)
+                        && countFloodingRobots(cohort, candidate) >= MIN_WIDE_FLOOD_ROBOT_COUNT);
+    }
+
+    /** Returns whether more robots flood than an obstruction reaches, and no cohort at their sites floods on the old model. */
+    private boolean hasFloodOnCandidateOnly() {
+        return hasWideFlood(true)
+                && Arrays.stream(cohorts)
+                        .flatMap(cohort -> context.streamEligible(context.layout.getSite(cohort)))
+                        .noneMatch(cohort -> isFlooded(cohort, false));
+    }
+
+    private boolean isFlooded(int cohort, boolean candidate) {
+        return 3 * countFloodingRobots(cohort, candidate) > context.observations.getWorkingCount(cohort);
+    }
+
+    private int countFloodingRobots(int cohort, boolean candidate) {
+        return FloodRule.countFloodingRobots(context, cohort, metric, candidate);
     }
 
     private boolean isConfirmedByControls() {

@@ -78,6 +78,22 @@ class CanaryDetectorTest {
                 .satisfies(rollback -> assertThat(rollback.getCohortIdsList()).containsExactly(trial.canaryId));
     }
 
+    /** Random periods would expose the robots to the flood about ten more times. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5})
+    void rollsBackAFloodThatReturnsWithTheCandidate(long seed) {
+        Trial trial = Trial.startStage(seed, 1, createSpec(0.1, 0.5));
+        trial.fleet.runFor(Duration.ofMinutes(2));
+        trial.startHarm(300).measureCutSeconds();
+        trial.fleet.runUntil(
+                () -> trial.fleet.gate.isOnCandidate(trial.canaryId)
+                        || !trial.fleet.listRollbacks().isEmpty(),
+                Duration.ofMinutes(30));
+        trial.fleet.runFor(Duration.ofMinutes(2));
+        assertThat(trial.fleet.listRollbacks()).hasSize(1);
+        assertThat(trial.fleet.gate.isOnCandidate(trial.canaryId)).isFalse();
+    }
+
     @ParameterizedTest
     @ValueSource(doubles = {20, 50})
     void keepsAGoodModelAfterAShockThatBeginsWithTheSwitch(double factor) {
@@ -107,11 +123,12 @@ class CanaryDetectorTest {
         }
     }
 
-    @Test
-    void keepsAGoodModelWhoseFirstMinuteIsBadInOneCanary() {
+    @ParameterizedTest
+    @ValueSource(doubles = {60, 300})
+    void keepsAGoodModelWhoseFirstMinuteIsBadInOneCanary(double factor) {
         Trial trial = Trial.startStage(1, 1, createSpec(0.1, 0.5));
         trial.fleet.setBehavior(multiplyTakeovers(
-                60, robot -> robot.cohort.id() == trial.canaryId && robot.secondsSinceAssignment < 55));
+                factor, robot -> robot.cohort.id() == trial.canaryId && robot.secondsSinceAssignment < 55));
         trial.fleet.awaitNotice(GateStep.Notice.Kind.KIND_PROBE_CLEARED, Duration.ofHours(3));
         trial.fleet.assertNoRollback();
     }
