@@ -267,9 +267,11 @@ final class ReportApplier {
     /** Statuses date the changes of a connected robot, so a prompt block with the model of the previous one adds nothing. */
     private void recordModel(int row, EncodedBlock block, BlockTotals totals, boolean late) {
         long modelId = batch.getModelIds(columns.getInt(row, ReportColumn.MODEL_INDEX));
+        // The age of a block is that of its last report, which is recent even if the block spans an outage.
+        long delayMillis = block.ageMillis() + (state.hasFourthLevel() ? totals.spanMillis() : 0);
         if (!late
                 && (!state.hasThirdLevel()
-                        || (block.ageMillis() <= PartitionState.MAX_DELAY_MILLIS
+                        || (delayMillis <= PartitionState.MAX_DELAY_MILLIS
                                 && robotRows.get(slots[row], Field.STREAM_MODEL_ID) == modelId))) {
             return;
         }

@@ -31,7 +31,7 @@ class ModelTimelineTest {
     private static final long GOOD = TestFleet.KNOWN_GOOD_ID;
     private static final long CANDIDATE = TestFleet.CANDIDATE_ID;
 
-    private final TestPartition partition = new TestPartition();
+    private TestPartition partition = new TestPartition();
     private long statusSequence;
 
     @BeforeEach
@@ -59,6 +59,24 @@ class ModelTimelineTest {
         sendStatus(CANDIDATE, 0);
 
         assertThat(listChanges()).containsExactly(tuple(0L, GOOD), tuple(40L, CANDIDATE));
+    }
+
+    /** The agent restarts without a model, and an outage loses its next status. Level 3 keeps its rule for replay. */
+    @ParameterizedTest
+    @CsvSource({"3, 47", "4, 37"})
+    void backlogThatEndsWithARecentReportDatesTheChange(int featureLevel, long expectedSecond) {
+        partition = TestPartition.createAtLevel(featureLevel);
+        connectRobot();
+        partition.clockMillis = 31_000;
+        sendReports(GOOD, 31, 31);
+        partition.clockMillis = 33_000;
+        sendStatus(0, 0);
+        partition.clockMillis = 47_000;
+        sendStatus(GOOD, 0);
+
+        sendReports(GOOD, 37, 46);
+
+        assertThat(listChanges()).containsExactly(tuple(0L, GOOD), tuple(33L, 0L), tuple(expectedSecond, GOOD));
     }
 
     /** The log clock stands still while all replicas are down, so a frame that waited seems older than the last one. */
