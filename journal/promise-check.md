@@ -339,3 +339,21 @@ Their first runs were stopped during the setup, to free the cores, and repeated 
 | `upgrade.py` | | 89,559 confirmed reports | 0 |
 | `regressions.py` | | 37 tests | 0 |
 | `sim seeds` | 127200000 to 127200499 | 11,469 faults, 22,052 decisions | 0 |
+
+## Checks that can fail
+
+`test_record_checks.py` corrupts a correct record once for each check of `checks.py`, `exports.py` and `writes.py`, including that of revoked tokens.
+The scripts also ran once each against a faulty build of `2e95c15d`, with seed 9501, on overloaded cores.
+
+| Script | Fault in the build | Result |
+|---|---|---|
+| `lost_cohorts.py` | Seven patches of `tools/mutations` together, among them `stable-cohort-id` | One violation of P4 |
+| `reverts.py` | The same, with `order-gateway-storage` | Violations of P1, P2 and P4 in the rounds that restart the node after the order |
+| `recovery.py` | The same, with both resubmission patches | A robot kept the model of a lost rollback |
+| `storage.py` | The same, with `restart-rule` | A node exited, because it was told to truncate committed entries |
+| `run.py` | The same, with `agent-lease` | The last lease ended after 122.4 s. A later export failed, and the script printed no violation; it now prints them in any case |
+| `critical_events.py` | The same, with `critical-event-raw-report` | **Not detected.** That rule needs a gateway to crash between a timely report and its summary |
+| `critical_events.py` | Late reports are never scored | The last critical event rolled nothing back |
+| `fallbacks.py` | A history of two models, and revocations of tokens without effect | A timeout for the second fallback |
+
+`gate.py` requires a promotion by the gate again, in a second cluster whose good model has no takeovers. With five per robot-hour, 18 robots cannot certify a stage in 600 s.
