@@ -10,5 +10,6 @@
 Like an advance, that waits for 3 s of fresh counts.
 
 The first form of the fix saved an empty draw every 250 ms if only one control had robots. `ReleaseDataTest` showed it.
+Drawing that cohort would leave the stage without a control, so the gate holds it and pages.
 
-**Tests.** `GateInventoryTest.drawsAgainWhenAnImportEmptiesTheOnlyCanary` and `drawsOnceWhenAnImportLeavesRobotsInOneControlOnly`.
+**Tests.** `GateInventoryTest.drawsAgainWhenAnImportEmptiesTheOnlyCanary` and `holdsAndPagesWhenAnImportLeavesRobotsInOneControlOnly`.

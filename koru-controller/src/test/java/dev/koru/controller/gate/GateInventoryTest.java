@@ -88,7 +88,7 @@ class GateInventoryTest {
     }
 
     @Test
-    void drawsOnceWhenAnImportLeavesRobotsInOneControlOnly() {
+    void holdsAndPagesWhenAnImportLeavesRobotsInOneControlOnly() {
         cluster.startRollout(RolloutSpec.of(
                 "release", "v2", List.of(StageSpec.of(1, false, 3600L), ControllerCluster.LAST_STAGE), 1L));
         int controlId = edge.listCanaries().contains(0) ? Inventories.COHORTS_PER_SITE : 0;
@@ -98,12 +98,12 @@ class GateInventoryTest {
                 .orElseThrow();
         importRows(row -> new InventoryRow(row.robotId(), control.site(), control.hardwareRevision(), control.task()));
 
-        cluster.runSeconds(30);
+        cluster.runSeconds(300);
 
+        assertThat(cluster.listDecisions()).extracting(Decision::kind).doesNotContain(DecisionKind.DRAW);
         assertThat(cluster.listDecisions())
-                .filteredOn(decision -> decision.kind() == DecisionKind.DRAW)
-                .extracting(Decision::cohortIds)
-                .containsExactly(List.of(controlId));
+                .filteredOn(decision -> decision.reason().contains("would leave no control"))
+                .hasSize(1);
     }
 
     @Test

@@ -383,6 +383,10 @@ public final class Gate implements AutoCloseable {
             decision.reportAlarm(
                     Alarm.ofRule(Evidence.Rule.RULE_NONE, fleet, context.layout.findMetric(BuiltInMetrics.CRASH), ""),
                     "All canaries have left the rollout, and the gate draws no others in shadow mode or in a pilot stage. Advance with an override, or roll back.");
+        } else if (!stage.isPromoted() && hasReadCounts() && stages.needsLastControl()) {
+            decision.reportAlarm(
+                    Alarm.ofRule(Evidence.Rule.RULE_NONE, fleet, context.layout.findMetric(BuiltInMetrics.CRASH), ""),
+                    "The canaries have no robots, and a new draw would leave no control. Advance with an override, or roll back.");
         }
         if (!stage.isPromoted()
                 && !stage.isSwapping()

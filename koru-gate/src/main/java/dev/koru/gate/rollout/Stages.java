@@ -66,7 +66,16 @@ final class Stages {
                 && probes.getProbes().stream()
                         .allMatch(probe -> probe.streamCohorts().findAny().isEmpty())
                 && streamControls().anyMatch(this::hasRobots)
+                && !needsLastControl()
                 && streamControls().noneMatch(decision::isFrozen);
+    }
+
+    /** Returns whether an import has emptied the canaries, and their replacement would leave no control to compare with. */
+    boolean needsLastControl() {
+        return streamControls().filter(this::hasRobots).count() == 1
+                && layout.streamCohorts()
+                        .anyMatch(cohort -> assignments.isCanary(cohort) && assignments.isEligible(cohort))
+                && new Holds(context).hasLostAllCanaries();
     }
 
     /** Returns whether a narrow stage still lacks working time a day after its planned end, while the fleet works. */
