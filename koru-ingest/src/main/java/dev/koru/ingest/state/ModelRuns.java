@@ -63,7 +63,7 @@ final class ModelRuns {
     }
 
     /** Adds a status that arrived at {@code arrivalSeconds}. {@code nowSeconds} is the time of its log entry. */
-    void addStatus(long arrivalSeconds, long nowSeconds, long modelId, int cohortId) {
+    void addStatus(long arrivalSeconds, long nowSeconds, long modelId, int cohortId, boolean hasFourthLevel) {
         long seconds = arrivalSeconds;
         if (!runs.isEmpty()) {
             correctFutureRuns(arrivalSeconds, nowSeconds);
@@ -73,7 +73,18 @@ final class ModelRuns {
                 seconds = Math.max(seconds, last.lastSeconds);
             }
         }
+        int index = findRunIndex(seconds);
+        if (hasFourthLevel && index >= 0 && !hasModel(index, modelId) && isOvertakenBy(runs.get(index), seconds)) {
+            seconds = runs.get(index).firstSeconds - 1;
+        }
         insertRun(new Run(modelId, cohortId, seconds, seconds), ModelTimeline.MAX_SKEW_SECONDS);
+    }
+
+    /** A status is dated by its arrival, so one from just before a switch can have the time of the first report after it. */
+    private static boolean isOvertakenBy(Run run, long statusSeconds) {
+        return run.kind == Kind.OBSERVED
+                && statusSeconds - run.firstSeconds <= 1
+                && run.lastSeconds > statusSeconds + ModelTimeline.MAX_SKEW_SECONDS;
     }
 
     /** Adds consecutive reports, of which the first and the last ended at the given times. */

@@ -179,7 +179,8 @@ final class SummaryApplier {
                         state.toEpochSeconds(getArrivalMillis(row)),
                         state.toEpochSeconds(state.clockMillis),
                         change.getStatus().getRunningModelId(),
-                        robot.cohortId));
+                        robot.cohortId,
+                        state.hasFourthLevel()));
             }
         }
         if (isLatestFrame) {

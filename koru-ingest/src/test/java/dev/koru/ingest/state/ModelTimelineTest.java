@@ -61,6 +61,18 @@ class ModelTimelineTest {
         assertThat(listChanges()).containsExactly(tuple(0L, GOOD), tuple(40L, CANDIDATE));
     }
 
+    /** The agent connects just before its model has loaded, and an outage delays both statuses behind the reports. */
+    @Test
+    void statusFromJustBeforeASwitchDoesNotInterruptTheReports() {
+        partition.clockMillis = 70_000;
+        sendReports(CANDIDATE, 40, 65);
+
+        sendStatus(0, 30_000);
+        sendStatus(CANDIDATE, 20_000);
+
+        assertThat(listChanges()).containsExactly(tuple(0L, GOOD), tuple(39L, 0L), tuple(40L, CANDIDATE));
+    }
+
     /** The agent restarts without a model, and an outage loses its next status. Level 3 keeps its rule for replay. */
     @ParameterizedTest
     @CsvSource({"3, 47", "4, 37"})
