@@ -356,4 +356,5 @@ The scripts also ran once each against a faulty build of `2e95c15d`, with seed 9
 | `critical_events.py` | Late reports are never scored | The last critical event rolled nothing back |
 | `fallbacks.py` | A history of two models, and revocations of tokens without effect | A timeout for the second fallback |
 
-`gate.py` requires a promotion by the gate again, in a second cluster whose good model has no takeovers. With five per robot-hour, 18 robots cannot certify a stage in 600 s.
+`promotion.py` requires a promotion by the gate again, of a model without takeovers. With five per robot-hour, 18 robots cannot certify a stage in 600 s.
+Its first form failed on a correct build, because the robots had reported takeovers before the script began.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks the gate's own decisions during faults: it promotes a good model, and reverts a grossly bad one within 30 s.
+"""Checks the gate's own decisions during faults: it keeps a good model, and reverts a grossly bad one within 30 s.
 
 Usage: gate.py [SEED]. It keeps its temporary directory after a failure.
 """
@@ -115,13 +115,5 @@ def check_gate(check: PromiseCheck) -> None:
     check.check_robots([])
 
 
-def check_promotion(check: PromiseCheck) -> None:
-    """Without takeovers there is no rate to certify, so the gate itself must promote within minutes."""
-    gate_check = GateCheck(check, good_probability=0)
-    check.await_fleet()
-    gate_check.revert_bad_model("promoted", gate_check.await_promotion("promoted"), random.choice(FAULTS))
-    check.check_robots([])
-
-
 if __name__ == "__main__":
-    run_seeded_check(check_gate, check_promotion, fleet=FLEET)
+    run_seeded_check(check_gate, fleet=FLEET)

@@ -19,7 +19,7 @@ from pathlib import Path
 import checks
 from cluster import LAUNCHER, NODE_NAMES, Cluster
 from exports import find_export_violations
-from robot import Robot
+from robot import EventSource, Robot, create_periodic_events
 from timing import get_time, require_condition, wait_until
 from writes import WriteRecorder
 
@@ -52,13 +52,13 @@ class PromiseCheck(Cluster):
         print(f"  {message}", flush=True)
         self.violations.append(message)
 
-    def start_fleet(self, fleet: Fleet) -> None:
+    def start_fleet(self, fleet: Fleet, create_events: EventSource = create_periodic_events) -> None:
         self.run_koru("cluster start")
         self.import_fleet(fleet)
         self.register_model("good", "--known-good")
         for name in fleet:
             self.run_koru(f"agent enroll {name} --installed-model good --directory {name}")
-            self.robots.append(Robot(self.launcher, self.directory / name))
+            self.robots.append(Robot(self.launcher, self.directory / name, create_events))
 
     def import_fleet(self, fleet: Fleet, options: str = "") -> None:
         rows = "".join(f"{name},{site},a,{task}\n" for name, (site, task) in fleet.items())
@@ -185,12 +185,17 @@ def print_violations(violations: list[str]) -> None:
         print(*itertools.islice(similar_violations, 5), sep="\n", flush=True)
 
 
-def run_check(launcher: Path, script: Callable[[PromiseCheck], None], fleet: Fleet = SMALL_FLEET) -> int:
+def run_check(
+    launcher: Path,
+    script: Callable[[PromiseCheck], None],
+    fleet: Fleet = SMALL_FLEET,
+    create_events: EventSource = create_periodic_events,
+) -> int:
     """Start a fleet with `launcher`, run `script` under a stream of writes, and return the exit code."""
     check = PromiseCheck(Path(tempfile.mkdtemp(prefix="koru-promises-")), launcher)
     print(f"Running in {check.directory}")
     try:
-        check.start_fleet(fleet)
+        check.start_fleet(fleet, create_events)
         script(check)
         check.writes.stop()
         check.violations += check.writes.find_violations()
@@ -207,7 +212,11 @@ def run_check(launcher: Path, script: Callable[[PromiseCheck], None], fleet: Fle
     return 1 if check.violations else 0
 
 
-def run_seeded_check(*scripts: Callable[[PromiseCheck], None], fleet: Fleet = SMALL_FLEET) -> None:
+def run_seeded_check(
+    *scripts: Callable[[PromiseCheck], None],
+    fleet: Fleet = SMALL_FLEET,
+    create_events: EventSource = create_periodic_events,
+) -> None:
     """Run each script on a new cluster, with the seed in the first command-line argument, and exit."""
     random.seed(sys.argv[1] if len(sys.argv) > 1 else "1")
-    sys.exit(max(run_check(LAUNCHER, script, fleet) for script in scripts))
+    sys.exit(max(run_check(LAUNCHER, script, fleet, create_events) for script in scripts))

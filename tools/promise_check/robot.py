@@ -27,6 +27,10 @@ def create_periodic_events(report_index: int, running_digest: str | None) -> dic
     return {field: 0 if report_index % period else report_index for field, period in EVENT_FIELDS.values()}
 
 
+# Takes a report's index and the running digest, and returns the report's event counts.
+EventSource = Callable[[int, str | None], dict[str, int]]
+
+
 class ConfirmationRecord:
     """Records which reports and gaps the agent's `saved` messages have confirmed."""
 
@@ -65,11 +69,11 @@ class ConfirmationRecord:
 class Robot:
     """Each report's pick_attempt_count is its index in `report_times`, which identifies it in an export."""
 
-    def __init__(self, launcher: Path, directory: Path):
+    def __init__(self, launcher: Path, directory: Path, create_events: EventSource = create_periodic_events):
         self.name = directory.name
         self.report_times: list[float] = []
         self.report_events: list[dict[str, int]] = []
-        self.create_events: Callable[[int, str | None], dict[str, int]] = create_periodic_events
+        self.create_events = create_events
         self.confirmations = ConfirmationRecord()
         self.switch_blocked_until = 0.0
         self.unannounced_digests: set[str] = set()
