@@ -19,8 +19,11 @@ public final class FeatureLevels {
     /** Until this level is committed, nodes of levels 2 and 3 may run, so its fields and log rules must stay unused. */
     public static final int FOURTH = 4;
 
+    /** Until this level is committed, nodes of levels 2 to 4 may run, so its fields and log rules must stay unused. */
+    public static final int FIFTH = 5;
+
     /** The highest level that this release can apply. */
-    public static final int MAX_SUPPORTED = FOURTH;
+    public static final int MAX_SUPPORTED = FIFTH;
 
     private FeatureLevels() {}
 
@@ -34,5 +37,9 @@ public final class FeatureLevels {
 
     public static boolean hasFourthLevel(ClusterSettings settings) {
         return getCommittedLevel(settings) >= FOURTH;
+    }
+
+    public static boolean hasFifthLevel(ClusterSettings settings) {
+        return getCommittedLevel(settings) >= FIFTH;
     }
 }

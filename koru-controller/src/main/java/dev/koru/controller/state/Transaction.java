@@ -65,6 +65,10 @@ final class Transaction {
         return FeatureLevels.hasFourthLevel(state.getSettings());
     }
 
+    boolean hasFifthLevel() {
+        return FeatureLevels.hasFifthLevel(state.getSettings());
+    }
+
     /** Returns whether the command saves a revert order, which its issuer has validated. */
     boolean hasRevertOrder() {
         return command.hasRevertOrder();

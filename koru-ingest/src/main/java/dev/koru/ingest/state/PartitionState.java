@@ -202,6 +202,10 @@ final class PartitionState {
         return featureLevel >= FeatureLevels.FOURTH;
     }
 
+    boolean hasFifthLevel() {
+        return featureLevel >= FeatureLevels.FIFTH;
+    }
+
     /** Takes the feature level and the wall clock of the entry that is about to be applied. */
     void beginEntry(PartitionEntry entry) {
         long skewMillis = arrivalEpochMillis - entry.getEpochMillis();
