@@ -45,11 +45,11 @@ class UpgradesTest {
     }
 
     /**
-     * 7ed38c35 and 2b70d7d2 wrote the resources from random histories: each time a snapshot, counted commands and the
-     * resulting state.
+     * 7ed38c35, 2b70d7d2 and d3df412f wrote the resources from random histories: each time a snapshot, counted commands
+     * and the resulting state.
      */
     @ParameterizedTest
-    @ValueSource(strings = {"level-2-logs.gz", "level-3-logs.gz"})
+    @ValueSource(strings = {"level-2-logs.gz", "level-3-logs.gz", "level-4-logs.gz"})
     void entriesReplayToTheStatesThatTheirReleaseReached(String resourceName) throws IOException {
         int historyCount = 0;
         try (InputStream resource = openResource(resourceName)) {

@@ -53,7 +53,9 @@ import org.junit.jupiter.params.provider.ValueSource;
             "7ed38c35-logs",
             "7ed38c35-snapshots",
             "2b70d7d2-logs",
-            "2b70d7d2-snapshots"
+            "2b70d7d2-snapshots",
+            "d3df412f-logs",
+            "d3df412f-snapshots"
         })
 class ReleaseDataTest {
     private static final String SERVER = "127.0.0.2";
