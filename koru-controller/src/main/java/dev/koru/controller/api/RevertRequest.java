@@ -53,8 +53,11 @@ record RevertRequest(Replica replica, Command command) {
         Duration leaderSilence = replica.getLeaderSilence();
         Duration electionWait =
                 leaderSilence.compareTo(saveTimeout) < 0 ? saveTimeout.minus(leaderSilence) : Duration.ZERO;
-        replica.getEventLoop()
-                .schedule(electionWait, () -> pending.storage().thenRun(() -> reportProgress(issued, result)));
+        replica.getEventLoop().schedule(electionWait, () -> {
+            if (!result.isDone()) {
+                selectEvidence(issued).thenRun(() -> reportProgress(issued, result));
+            }
+        });
         replica.getEventLoop().schedule(saveTimeout, () -> reportProgress(issued, result));
         return result;
     }
@@ -72,6 +75,13 @@ record RevertRequest(Replica replica, Command command) {
                 });
     }
 
+    /** Returns the future that justifies {@code REVERTING}. No affected robot can connect unless one has enrolled. */
+    private static CompletableFuture<Void> selectEvidence(Reverter.IssuedOrder issued) {
+        return issued.lacksEnrolledRobots().getAsBoolean()
+                ? issued.pending().receipt()
+                : issued.pending().storage();
+    }
+
     private static void reportProgress(Reverter.IssuedOrder issued, CompletableFuture<ControllerState> result) {
         if (result.isDone()) {
             return;
@@ -79,12 +89,16 @@ record RevertRequest(Replica replica, Command command) {
         String omissions = issued.omissions().get().stream()
                 .map(omission -> ". But " + omission)
                 .collect(Collectors.joining());
+        String enrollmentNote = issued.pending().storage().isDone()
+                ? ""
+                : ". As far as this controller knows, no robot of the rollout has enrolled; if one has, send the request to the other controllers";
         result.completeExceptionally(
-                issued.pending().storage().isDone()
+                selectEvidence(issued).isDone()
                         ? new ApiException(
                                 ErrorCode.REVERTING,
                                 "reverting, not yet saved: the gateways deliver the order now, and the controllers save it once they have a majority"
-                                        + omissions)
+                                        + omissions
+                                        + enrollmentNote)
                         : new ApiException(
                                 ErrorCode.OUTCOME_UNKNOWN,
                                 "neither a majority nor a gateway with robots that the order affects has stored it; this controller keeps sending it until it restarts"

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -50,18 +51,24 @@ public final class Reverter {
     /**
      * An order that is not settled yet.
      *
+     * @param receipt completes once a gateway with any robots, or every gateway, has fsynced the order
      * @param storage completes once a gateway with affected robots, or every gateway, has fsynced the order
      * @param settlement completes with the first applied state that has settled it
      */
     public record PendingOrder(
-            RevertOrder order, CompletableFuture<Void> storage, CompletableFuture<ControllerState> settlement) {}
+            RevertOrder order,
+            CompletableFuture<Void> receipt,
+            CompletableFuture<Void> storage,
+            CompletableFuture<ControllerState> settlement) {}
 
     /**
      * The order of one request.
      *
      * @param omissions describes the cohorts of the request that the order leaves out
+     * @param lacksEnrolledRobots tells whether no robot that the order could affect has enrolled
      */
-    public record IssuedOrder(PendingOrder pending, Supplier<List<String>> omissions) {}
+    public record IssuedOrder(
+            PendingOrder pending, Supplier<List<String>> omissions, BooleanSupplier lacksEnrolledRobots) {}
 
     private final NodeContext context;
     private final Replica replica;
@@ -133,7 +140,9 @@ public final class Reverter {
     private Optional<PendingOrder> adoptOrder(RevertOrder order) {
         if (!isKnown(order)) {
             pendingOrders.put(
-                    order.getOrderId(), new PendingOrder(order, new CompletableFuture<>(), new CompletableFuture<>()));
+                    order.getOrderId(),
+                    new PendingOrder(
+                            order, new CompletableFuture<>(), new CompletableFuture<>(), new CompletableFuture<>()));
             sendOrder(order);
             LOG.info(
                     "Reverting model {} by order {}",
@@ -203,7 +212,9 @@ public final class Reverter {
                 .flatMap(order -> signAndAdoptOrder(order)
                         .or(() -> adoptParts(order))
                         .map(pending -> new IssuedOrder(
-                                pending, () -> OrderBuilder.describeOmissions(ordered, command, order))));
+                                pending,
+                                () -> OrderBuilder.describeOmissions(ordered, command, order),
+                                () -> OrderBuilder.lacksEnrolledRobots(published, command))));
     }
 
     /** Sends an order that exceeds the size limit in parts, and returns the last. A leader saves the request sooner. */

@@ -205,13 +205,13 @@ public final class NodeService {
         long orderId = receipt.getStoredOrderId();
         boolean reachedEveryGateway = receipts.addReceipt(orderId, sender.getPeerName());
         Contact contact = subscribers.get(sender);
-        if (reachedEveryGateway
-                || (contact != null
-                        && contact.heartbeat.getConnectedRobotCount() > 0
-                        && !receipt.getMissesAffectedRobots())) {
-            replica.getReverter()
-                    .findOrder(orderId)
-                    .ifPresent(pending -> pending.storage().complete(null));
+        if (reachedEveryGateway || (contact != null && contact.heartbeat.getConnectedRobotCount() > 0)) {
+            replica.getReverter().findOrder(orderId).ifPresent(pending -> {
+                if (reachedEveryGateway || !receipt.getMissesAffectedRobots()) {
+                    pending.storage().complete(null);
+                }
+                pending.receipt().complete(null);
+            });
         }
     }
 

@@ -10,10 +10,12 @@ import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.EnrollmentPage;
 import dev.koru.controller.proto.Operation;
 import dev.koru.protocol.wire.FleetTable;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** The key with which each robot is enrolled, stored as the first 64 bits of its SHA-256 digest. */
 public final class Enrollments {
@@ -38,6 +40,21 @@ public final class Enrollments {
     public static boolean isEnrolled(ControllerStateOrBuilder state, int robotId) {
         long fingerprint = getFingerprint(state.getAccess(), robotId);
         return fingerprint != UNKNOWN_KEY && fingerprint != WITHDRAWN_KEY;
+    }
+
+    /**
+     * Returns whether {@code state} shows that no robot of {@code cohortIds} has ever enrolled. It cannot show that after a
+     * restore, once audit records of feature level 1 may have expired, or for a simulated fleet, which never enrolls.
+     */
+    static boolean excludesCohorts(ControllerState state, BitSet cohortIds) {
+        FleetTable table = state.getInventory().getTable();
+        return state.getStamp().getGeneration() == 1
+                && state.getAuditPagesCount() <= AuditLog.RECENT_PAGE_COUNT
+                && state.getAccess().getEnrollmentPagesCount() > 0
+                && IntStream.range(0, table.getRobotNamesCount())
+                        .filter(robotId -> getFingerprint(state.getAccess(), robotId) != UNKNOWN_KEY)
+                        .map(table::getRobotCohortIds)
+                        .noneMatch(cohortId -> cohortId == Cohorts.RETIRED || cohortIds.get(cohortId));
     }
 
     /** Returns whether {@code actor} could replace a key that a restore has lost, although only an admin may replace one. */

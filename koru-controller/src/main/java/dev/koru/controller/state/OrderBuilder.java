@@ -129,6 +129,18 @@ public final class OrderBuilder {
         return omissions;
     }
 
+    /** Returns whether {@code command} is the rollback of a rollout whose cohorts have only robots that never enrolled. */
+    public static boolean lacksEnrolledRobots(ControllerState state, Command command) {
+        if (!command.hasRollBack()) {
+            return false;
+        }
+        RolloutRecord rollout = Rollouts.getRollout(state, command.getRollBack().getRollout());
+        return Enrollments.excludesCohorts(
+                state,
+                Cohorts.unite(
+                        Rollouts.getExposedCohorts(rollout), RollbackControl.findReceivingCohorts(state, rollout)));
+    }
+
     static String abbreviateReason(String reason) {
         return reason.codePointCount(0, reason.length()) <= MAX_REASON_CODE_POINTS
                 ? reason

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
+import dev.koru.api.access.EnrollmentRequest;
 import dev.koru.api.access.Role;
 import dev.koru.api.access.TokenRequest;
 import dev.koru.api.fleet.InventoryImport;
@@ -29,10 +30,13 @@ import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.controller.testing.Inventories;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.wire.ControllerRequest;
+import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.NodeHeartbeat;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.runtime.EventLoop;
+import dev.koru.security.Identity;
 import dev.koru.security.OrderSignatures;
+import dev.koru.security.Pem;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -116,6 +120,35 @@ class ReverterTest {
         assertFails(ErrorCode.OUTCOME_UNKNOWN, "affects", () -> cluster.await(requestRollback(follower, context)));
         gateway.missesAffectedRobots = false;
         assertFails(ErrorCode.REVERTING, "not yet saved", () -> cluster.await(requestRollback(follower, context)));
+    }
+
+    @Test
+    void anyConnectedRobotIsEvidenceIfNoRobotOfTheRolloutHasEnrolled() {
+        ScriptedGateway gateway = new ScriptedGateway();
+        gateway.missesAffectedRobots = true;
+        gateway.connectedRobotCount = 0;
+        enrollRobotOfCohort(false);
+        restartAlone(follower);
+        MutationContext context = cluster.createContext();
+
+        assertFails(ErrorCode.OUTCOME_UNKNOWN, "affects", () -> cluster.await(requestRollback(follower, context)));
+        gateway.connectedRobotCount = 1;
+        assertFails(
+                ErrorCode.REVERTING,
+                "no robot of the rollout has enrolled",
+                () -> cluster.await(requestRollback(follower, context)));
+        gateway.assertOrderForRelease();
+    }
+
+    @Test
+    void outcomeIsUnknownWhileTheOnlyEnrolledCanaryIsNotConnected() {
+        new ScriptedGateway().missesAffectedRobots = true;
+        enrollRobotOfCohort(false);
+        enrollRobotOfCohort(true);
+        restartAlone(follower);
+
+        assertFails(ErrorCode.OUTCOME_UNKNOWN, "affects", () -> cluster.await(cluster.requestRollback(follower)));
+        assertFails(ErrorCode.OUTCOME_UNKNOWN, "affects", () -> cluster.await(cluster.requestRollback(follower)));
     }
 
     @Test
@@ -409,6 +442,20 @@ class ReverterTest {
         cluster.runSeconds(1);
         cluster.isolateController(follower);
         cluster.mutate((api, context) -> api.access().revokeToken(context, tokenName));
+    }
+
+    private void enrollRobotOfCohort(boolean isCanary) {
+        int cohortId = cluster.callForList(api -> api.fleet().listCohorts()).stream()
+                .filter(cohort -> ControllerCluster.getDigest("v2").equals(cohort.desiredModel()) == isCanary)
+                .findFirst()
+                .orElseThrow()
+                .id();
+        FleetTable fleet = cluster.awaitView().fleet();
+        EnrollmentRequest request = new EnrollmentRequest(
+                fleet.getRobotNames(fleet.getRobotCohortIdsList().indexOf(cohortId)),
+                Pem.formatPublicKey(Identity.generateKeyPair().getPublic()));
+        cluster.mutate((api, context) -> api.enrollment().enrollRobot(context, request));
+        cluster.runSeconds(1);
     }
 
     private void restartAlone(String nodeName) {
