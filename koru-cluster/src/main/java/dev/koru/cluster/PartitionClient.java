@@ -184,6 +184,7 @@ public final class PartitionClient {
             long generation = SitePartitions.getPartition(context.directory().getTopology(), partitionId)
                     .getRecoveredGeneration();
             connection.send(request.setPartitionId(partitionId)
+                    .setSendMillis(eventLoop.getTimeMillis())
                     .setMinGeneration(Math.max(request.getMinGeneration(), generation))
                     .build());
         }

@@ -63,6 +63,23 @@ class IngestNodeTest {
         assertThat(cluster.verifyStoredReports(1)).allMatch(report -> report.getLate());
     }
 
+    /** The batch waits in the socket of a connection that the client has closed, and arrives before its repetition. */
+    @Test
+    void flagsReportsThatWaitedInTheNetwork() {
+        sendSummary(TestFleet.createSummaryFrame(0, 1, 0));
+        cluster.simulation.getNetwork().partition(List.of("client"), cluster.getAssignedNodes());
+        long sendMillis = cluster.simulation.getTimeMillis();
+        CompletableFuture<IngestResponse> response = cluster.client.send(() -> IngestRequest.newBuilder()
+                .setReportBatch(TestFleet.createReportBatch(TestFleet.createReportFrame(0, 1, 1))
+                        .setGeneration(cluster.controller.view.getStamp().getGeneration())
+                        .setAgeMillis((int) (cluster.simulation.getTimeMillis() - sendMillis))));
+        cluster.simulation.runFor(Duration.ofSeconds(16));
+        cluster.simulation.getNetwork().heal();
+        cluster.simulation.awaitResult(response, IngestCluster.TIMEOUT);
+
+        assertThat(cluster.verifyStoredReports(1)).allMatch(report -> report.getLate());
+    }
+
     @Test
     void publishesCountsWithTheAcknowledgement() {
         IntStream.range(0, TestFleet.ROBOT_COUNT)

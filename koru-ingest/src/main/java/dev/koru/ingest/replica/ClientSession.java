@@ -10,10 +10,15 @@ import java.util.concurrent.CompletableFuture;
 
 /** One client connection. Passes each request to the event loop of its partition, and the response back. */
 public final class ClientSession implements ConnectionListener<IngestRequest> {
+    private static final long MAX_TRANSIT_MILLIS = 3000;
+
     private final Connection<IngestResponse> connection;
     private final Map<Integer, PartitionHost> hosts;
     private final PauseDetector pauseDetector;
     private final long openMillis;
+
+    /** The lowest difference between a request's arrival time and its send time on the client's clock. */
+    private long minClockOffsetMillis = Long.MAX_VALUE;
 
     /** After a summary batch fails, later ones are dropped, or they would overtake its retransmission. */
     private volatile boolean summaryLaneFailed;
@@ -30,7 +35,10 @@ public final class ClientSession implements ConnectionListener<IngestRequest> {
 
     @Override
     public void onMessage(IngestRequest request) {
-        if (pauseDetector.hasPausedSince(openMillis)) {
+        long arrivalMillis = connection.getEventLoop().getTimeMillis();
+        long transitMillis = measureTransitMillis(request, arrivalMillis);
+        if (pauseDetector.hasPausedSince(openMillis)
+                || (transitMillis > MAX_TRANSIT_MILLIS && (request.hasSummaryBatch() || request.hasReportBatch()))) {
             // The client resends its batches with their current ages.
             connection.close();
             return;
@@ -40,7 +48,6 @@ public final class ClientSession implements ConnectionListener<IngestRequest> {
             sendResponse(request, Responses.createNotLeader(""));
             return;
         }
-        long arrivalMillis = connection.getEventLoop().getTimeMillis();
         host.getEventLoop().execute(() -> {
             if (request.hasSummaryBatch()) {
                 handleSummaryBatch(host, request, arrivalMillis);
@@ -52,6 +59,19 @@ public final class ClientSession implements ConnectionListener<IngestRequest> {
 
     @Override
     public void onClose(String reason) {}
+
+    /**
+     * Returns how much longer {@code request} was in transit than the fastest one of this connection, or 0 for a client of an
+     * earlier release. Clock drift adds to the result, which costs one reconnection per 3 s of drift.
+     */
+    private long measureTransitMillis(IngestRequest request, long arrivalMillis) {
+        if (!request.hasSendMillis()) {
+            return 0;
+        }
+        long clockOffsetMillis = arrivalMillis - request.getSendMillis();
+        minClockOffsetMillis = Math.min(minClockOffsetMillis, clockOffsetMillis);
+        return clockOffsetMillis - minClockOffsetMillis;
+    }
 
     /** Responses keep their order: a client disconnects on a refusal, and would miss the earlier acknowledgements. */
     private void handleSummaryBatch(PartitionHost host, IngestRequest request, long arrivalMillis) {
