@@ -170,6 +170,7 @@ record RobotRanker(PartitionCaller partitions, ControllerState state, RolloutRec
                                     .setEventCount((int)
                                             Math.min(Integer.MAX_VALUE, eventCounts.getOrDefault(entry.getKey(), 0L)))
                                     .build())
+                            .filter(robot -> robot.getEventCount() > 0)
                             .toList();
                 });
     }

@@ -141,7 +141,9 @@ public final class RobotQueries {
                                 .map(CohortDeparture::getCohortId)
                                 .filter(cohortIds::contains)
                                 .reduce(RobotState.NO_COHORT, (earlier, later) -> later)))
-                .filter(robot -> robot.getEventCount() > 0)
+                // A robot that has left the scope can have all of its events in another partition.
+                .filter(robot -> robot.getEventCount() > 0
+                        || (state.hasFifthLevel() && robot.getCohortId() != RobotState.NO_COHORT))
                 .forEach(worst::addMovedRobots);
     }
 

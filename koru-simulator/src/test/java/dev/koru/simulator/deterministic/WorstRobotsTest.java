@@ -10,6 +10,7 @@ import dev.koru.api.report.SplitRequest;
 import dev.koru.api.robot.WorstRobot;
 import dev.koru.api.robot.WorstRobotQuery;
 import dev.koru.api.rollout.Evidence;
+import dev.koru.protocol.report.HealthReport;
 import dev.koru.testkit.Simulation;
 import java.io.IOException;
 import java.time.Duration;
@@ -36,6 +37,29 @@ class WorstRobotsTest {
                 new InventoryImport(List.of(new InventoryRow("robot-0", "site-1", "r1", "pick")), false, true);
         client.mutate((api, context) -> api.fleet().importInventory(context, move));
         assertThatThrownBy(() -> listWorstRobots(client, rolloutName)).isInstanceOf(ApiException.class);
+    }
+
+    @Test
+    void listsARobotThatLeftTheScopeAndHasEventsOnlyInAnotherPartition() throws IOException {
+        Simulation simulation = new Simulation(1);
+        RunningFleet fleet = RunningFleet.start(simulation);
+        VirtualClient client = fleet.client();
+        int partitionCount =
+                client.call(api -> api.cluster().getStatus()).partitions().size();
+        client.mutate((api, context) -> api.reports().splitPartitions(context, new SplitRequest(2 * partitionCount)));
+        String rolloutName = fleet.operator().promoteModel().getName();
+        InventoryImport move =
+                new InventoryImport(List.of(new InventoryRow("robot-0", "site-1", "r1", "pick")), false, true);
+        client.mutate((api, context) -> api.fleet().importInventory(context, move));
+        simulation.runFor(Duration.ofSeconds(30));
+        assertThat(listWorstRobots(client, rolloutName)).isEmpty();
+
+        fleet.robots().get(0).getRobot().submitReport(new HealthReport(1000, true, 0, 0, 1, 0, 0));
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(listWorstRobots(client, rolloutName))
+                .extracting(WorstRobot::robotId)
+                .containsExactly("robot-0");
     }
 
     private static List<WorstRobot> listWorstRobots(VirtualClient client, String rolloutName) {
