@@ -15,4 +15,7 @@
 | A moved robot ignores its former cohort's rollback (`agent-former-revocation.patch`) | 23, 35, 36, 61, 63, 96 |
 | A robot in a cohort without a model cannot use its former cohort's fallback | 2, 6, 16, 20, 23, 24, 26, 27, 35, 36, 43, 53, 61, 63, 74, 78, 96 |
 
-**Test.** `SeedRunTest`, with the same limits.
+At `d3df412f`, the three patches failed 5, 4 and 6 of those seeds. `agent-unlisted-slot.patch` failed none, so only `CohortHistoryTest` covers that rule.
+The timeline rule of feature level 2 failed one of the seeds 1 to 40 of `SeedRun`.
+
+**Tests.** `SeedRunTest`, with the same limits. The mutation check requires `StaleRevertRunTest` to fail with each of the three patches.
