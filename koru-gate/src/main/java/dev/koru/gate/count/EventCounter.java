@@ -85,7 +85,7 @@ public final class EventCounter {
         counts.retainCohorts(cohortIds);
     }
 
-    /** Replaces the metrics whose events keep their own times. See {@link ModelCounts#countEventsBetween}. */
+    /** Replaces the metrics whose events keep their own times. See {@link ModelCounts#countEventsByLogTime}. */
     public void setCriticalMetrics(List<CriticalMetric> metrics) {
         if (counts.criticalMetrics.setMetrics(metrics, counts.getTimeMillis())) {
             cohorts.values().forEach(cohort -> cohort.counts.removeUnusedEventTimes());

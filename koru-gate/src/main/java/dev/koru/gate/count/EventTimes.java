@@ -10,12 +10,13 @@ import java.util.TreeMap;
  * of arrival. An entry dates the events after the previous entry, up to its own number.
  */
 final class EventTimes {
-    private record Time(long occurredMillis, long version) {}
+    /** @param logMillis the same time on the partition's log clock */
+    private record Time(long occurredMillis, long logMillis, long version) {}
 
     private final NavigableMap<Long, Time> timesByNumber = new TreeMap<>();
 
     void addEntry(long eventNumber, long occurredMillis, long version, int entryLimit) {
-        timesByNumber.putIfAbsent(eventNumber, new Time(occurredMillis, version));
+        timesByNumber.putIfAbsent(eventNumber, new Time(occurredMillis, occurredMillis, version));
         retainNewest(entryLimit);
     }
 
@@ -23,17 +24,19 @@ final class EventTimes {
         return timesByNumber.isEmpty() ? 0 : timesByNumber.lastKey();
     }
 
-    /** Returns how many dated events after the first {@code skippedCount} occurred in the closed interval. */
-    long countEvents(long skippedCount, long startMillis, long endMillis) {
-        long count = 0;
+    /** Returns how many dated events after the first {@code skippedCount} occurred in the closed interval, by time on the log clock. */
+    Map<Long, Long> countEvents(long skippedCount, long startMillis, long endMillis) {
+        Map<Long, Long> counts = new TreeMap<>();
         long previousNumber = skippedCount;
         for (Map.Entry<Long, Time> entry :
                 timesByNumber.tailMap(skippedCount, false).entrySet()) {
-            long occurredMillis = entry.getValue().occurredMillis();
-            count += occurredMillis >= startMillis && occurredMillis <= endMillis ? entry.getKey() - previousNumber : 0;
+            Time time = entry.getValue();
+            if (time.occurredMillis() >= startMillis && time.occurredMillis() <= endMillis) {
+                counts.merge(time.logMillis(), entry.getKey() - previousNumber, Long::sum);
+            }
             previousNumber = entry.getKey();
         }
-        return count;
+        return counts;
     }
 
     void writeRow(CountUpdate.Incidents.Builder row, long sinceVersion) {
@@ -49,13 +52,13 @@ final class EventTimes {
         // The forced recovery of a partition can lower its counts.
         timesByNumber.tailMap(row.getRawCount() + row.getStaleCount(), false).clear();
         for (CountUpdate.EventTime time : row.getEventTimesList()) {
-            timesByNumber.put(time.getEventNumber(), new Time(time.getOccurredMillis() + clockOffsetMillis, version));
+            timesByNumber.put(time.getEventNumber(), new Time(time.getOccurredMillis() + clockOffsetMillis, time.getOccurredMillis(), version));
         }
         retainNewest(row.getRetainedTimeCount());
     }
 
     void shiftClock(long shiftMillis) {
-        timesByNumber.replaceAll((number, time) -> new Time(time.occurredMillis() + shiftMillis, time.version()));
+        timesByNumber.replaceAll((number, time) -> new Time(time.occurredMillis() + shiftMillis, time.logMillis(), time.version()));
     }
 
     private void retainNewest(int entryCount) {

@@ -21,7 +21,9 @@ public final class ModelCounts {
     private static final int STALE_COUNT = 8;
     private static final int FLOODING_ROBOT_COUNT = 9;
     private static final int FLOOD_END_MILLIS = 10;
-    private static final int FIELD_COUNT = 11;
+    // Set by applyIncidents only.
+    private static final int LAST_EVENT_LOG_MILLIS = 11;
+    private static final int FIELD_COUNT = 12;
 
     private static final double MAX_UNANNOUNCED_CHANGE = 0.15;
 
@@ -94,14 +96,18 @@ public final class ModelCounts {
 
     /**
      * Returns how many raw and stale events occurred from {@code startMillis} to {@code endMillis} inclusive, without the
-     * first {@code skippedCount} that arrived. Unless the metric is critical, all have the time of the last.
+     * first {@code skippedCount} that arrived. The keys are their times on the partition's log clock, which no recovery
+     * changes. Unless the metric is critical, all have the time of the last.
      */
-    public long countEventsBetween(int metricId, long skippedCount, long startMillis, long endMillis) {
+    public Map<Long, Long> countEventsByLogTime(int metricId, long skippedCount, long startMillis, long endMillis) {
         EventTimes times = eventTimes.getOrDefault(metricId, new EventTimes());
         long lastMillis = getLastEventMillis(metricId);
         long lastCount = Math.max(0, getTotalCount(metricId) - Math.max(skippedCount, times.getLastNumber()));
-        return times.countEvents(skippedCount, startMillis, endMillis)
-                + (lastMillis >= startMillis && lastMillis <= endMillis ? lastCount : 0);
+        Map<Long, Long> counts = times.countEvents(skippedCount, startMillis, endMillis);
+        if (lastCount > 0 && lastMillis >= startMillis && lastMillis <= endMillis) {
+            counts.merge(getValue(metricId, LAST_EVENT_LOG_MILLIS), lastCount, Long::sum);
+        }
+        return counts;
     }
 
     long getCount(int metricId, IncidentKind kind) {
@@ -251,6 +257,7 @@ public final class ModelCounts {
         values[offset + RAW_COUNT] = row.getRawCount();
         values[offset + STALE_COUNT] = row.getStaleCount();
         values[offset + LAST_EVENT_MILLIS] = row.getLastEventMillis() + clockOffsetMillis;
+        values[offset + LAST_EVENT_LOG_MILLIS] = row.getLastEventMillis();
         values[offset + AFFECTED_ROBOT_COUNT] = row.getAffectedRobotCount();
         values[offset + FLOODING_ROBOT_COUNT] = row.getFloodingRobotCount();
         values[offset + FLOOD_END_MILLIS] = fleet.getTimeMillis() + TrackedRobot.DEBOUNCE_MILLIS;

@@ -1,5 +1,6 @@
 package dev.koru.gate.rollout;
 
+import java.util.Collections;
 import dev.koru.gate.count.ModelCounts;
 import dev.koru.gate.proto.CriticalEventsRecord;
 import dev.koru.gate.proto.GateSpec;
@@ -107,15 +108,37 @@ final class CriticalEvents {
                 next = (next == null ? record.toBuilder() : next)
                         .putReadCounts(cohort, totalCount)
                         .putReadGenerations(cohort, generation);
-                long previousCount = record.getEventCountsOrDefault(cohort, 0);
-                long unreadCount = countUnreadEvents(cohort, readCount);
-                long eventCount = restarted ? Math.max(previousCount, unreadCount) : previousCount + unreadCount;
-                if (eventCount > 0) {
-                    next.putEventCounts(cohort, eventCount);
-                }
+                addEvents(next, cohort, countEvents(context.observations.getCandidate(cohort), readCount), restarted);
             }
         }
         return next == null ? record : next.build();
+    }
+
+    /**
+     * Adds one cohort's events to {@code next}.
+     *
+     * @param restarted whether they can include counted events, which a recovered log has with the same times
+     */
+    private void addEvents(CriticalEventsRecord.Builder next, int cohort, Map<Long, Long> countsByLogTime, boolean restarted) {
+        long previousCount = record.getEventCountsOrDefault(cohort, 0);
+        CriticalEventsRecord.LogTimes.Builder times =
+                record.getEventLogTimesOrDefault(cohort, CriticalEventsRecord.LogTimes.getDefaultInstance()).toBuilder();
+        // Any event can be one that was counted without a time.
+        long undatedCount = restarted ? previousCount - times.getLogMillisCount() : 0;
+        if (restarted) {
+            times.getLogMillisList()
+                    .forEach(logMillis -> countsByLogTime.computeIfPresent(logMillis, (key, count) -> count > 1 ? count - 1 : null));
+        }
+        long addedCount = 0;
+        for (Map.Entry<Long, Long> entry : countsByLogTime.entrySet()) {
+            addedCount += entry.getValue();
+            int datedCount = (int) Math.min(entry.getValue(), Math.max(0, spec.getCount() - times.getLogMillisCount()));
+            times.addAllLogMillis(Collections.nCopies(datedCount, entry.getKey()));
+        }
+        if (addedCount > 0) {
+            next.putEventCounts(cohort, previousCount + Math.max(0, addedCount - undatedCount))
+                    .putEventLogTimes(cohort, times.build());
+        }
     }
 
     /** These cohorts have no index in the record, so their cumulative counts are read anew each time. */
@@ -123,18 +146,16 @@ final class CriticalEvents {
         long modelId = context.layout.getSpec().getCandidateModelId();
         return context.assignments.getDestinationCohortIds().stream()
                 .filter(cohortId -> context.stage.isPromoted() || context.counts.isUnpromoted(cohortId, modelId))
-                .mapToLong(cohortId ->
-                        countEvents(context.counts.getCohort(cohortId).getModel(modelId), 0))
+                .boxed()
+                .flatMap(cohortId ->
+                        countEvents(context.counts.getCohort(cohortId).getModel(modelId), 0).values().stream())
+                .mapToLong(Long::longValue)
                 .sum();
     }
 
-    private long countUnreadEvents(int cohort, long readCount) {
-        return countEvents(context.observations.getCandidate(cohort), readCount);
-    }
-
-    private long countEvents(ModelCounts counts, long readCount) {
+    private Map<Long, Long> countEvents(ModelCounts counts, long readCount) {
         StageRecord stage = context.stage.getRecord();
-        return counts.countEventsBetween(
+        return counts.countEventsByLogTime(
                 spec.getMetric().getId(),
                 readCount,
                 getStartMillis(),

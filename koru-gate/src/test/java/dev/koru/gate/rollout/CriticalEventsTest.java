@@ -1,5 +1,6 @@
 package dev.koru.gate.rollout;
 
+import dev.koru.gate.count.CriticalMetrics;
 import static dev.koru.gate.rollout.SimulatedFleet.CANDIDATE_MODEL_ID;
 import static dev.koru.gate.rollout.SimulatedFleet.COLLISION;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -50,7 +51,7 @@ class CriticalEventsTest {
 
     /** A rebuilt partition counts from 0. A recovered one may have kept the events that the gate has counted. */
     @ParameterizedTest
-    @CsvSource({"ww, ss, true", "sw, s, false", "sww, ss, true"})
+    @CsvSource({"ww, ss, true", "sw, s, false", "sww, ss, true", "ws, ws, false", "wsw, wsww, false", "ws, wws, true"})
     void readsTheEventsOfANewGenerationFromItsStart(String batch, String newBatch, boolean rollsBack) {
         addEvents(fleet.gate.getSummaries(), batch);
         fleet.runFor(Duration.ofSeconds(2));
@@ -59,16 +60,13 @@ class CriticalEventsTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void addsTheEventsOfARebuiltPartitionToThoseBeforeTheRebuild() {
         addEvents(fleet.gate.getSummaries(), "ws");
         fleet.runFor(Duration.ofSeconds(2));
         fleet.assertNoRollback();
 
         // This event is 1 ms later than the counted one.
-        long rollbackCount = countRollbacksAfterRebuild("s");
-
-        assertAll(() -> assertThat(rollbackCount).isEqualTo(1));
+        assertThat(countRollbacksAfterRebuild("s")).isOne();
     }
 
     @Test
@@ -110,6 +108,7 @@ class CriticalEventsTest {
         PartitionCounter rebuilt = new PartitionCounter();
         rebuilt.configure(List.of(new CountedCohort(0, 1, List.of(5))), List.of(COLLISION));
         rebuilt.advanceTime(fleet.nowMillis);
+        rebuilt.setCriticalMetrics(List.of(CriticalMetrics.createMetric(COLLISION, 2, CANDIDATE_MODEL_ID, true)));
         addEvents(rebuilt, newBatch);
         FleetCounts counts = new FleetCounts();
         counts.setGeneration(0, 2);
