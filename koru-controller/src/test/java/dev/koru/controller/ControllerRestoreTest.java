@@ -1,5 +1,6 @@
 package dev.koru.controller;
 
+import dev.koru.api.rollout.RetryRequest;
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -556,6 +557,24 @@ class ControllerRestoreTest {
             AdvanceRequest request = new AdvanceRequest(status.revision(), true, "test");
             status = cluster.mutate((api, context) -> api.rollouts().advanceRollout(context, "release", request));
         }
+    }
+
+    @Test
+    void onlyARetryReturnsAModelWhoseRolloutTheBackupLacks() throws IOException {
+        byte[] backup = createBackup();
+        cluster.startRelease();
+        cluster.await(cluster.requestRollback(cluster.awaitLeader()));
+        cluster.runSeconds(5);
+        restoreBackup("c1", backup);
+        cluster.startController("c1");
+        cluster.runSeconds(60);
+        setBaseline("v1");
+
+        assertFails(ErrorCode.CONFLICT, "koru rollout retry v2 --name NAME --spec FILE", cluster::startRelease);
+
+        RolloutSpec spec = RolloutSpec.of("ignored", "v2", List.of(ControllerCluster.LAST_STAGE), 1L);
+        cluster.mutate((api, context) -> api.rollouts().retryRollout(context, "v2", new RetryRequest("release", null, spec)));
+        assertThat(cluster.getReleaseStatus().state()).isEqualTo(RolloutState.RUNNING);
     }
 
     private void setBaseline(String model) {

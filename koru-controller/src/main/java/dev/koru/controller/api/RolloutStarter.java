@@ -1,5 +1,8 @@
 package dev.koru.controller.api;
 
+import dev.koru.controller.state.StartValidator;
+import dev.koru.protocol.wire.ModelManifest;
+import java.util.Optional;
 import dev.koru.api.ApiException;
 import dev.koru.api.MutationContext;
 import dev.koru.api.Validation;
@@ -77,9 +80,22 @@ final class RolloutStarter {
                         command,
                         state -> prepareStart(
                                         state,
-                                        createRetrySpec(state, Rollouts.getRollout(state, rollout), request),
+                                        findModelRetrySpec(state, rollout, request)
+                                                .orElseGet(() -> createRetrySpec(state, Rollouts.getRollout(state, rollout), request)),
                                         true)
                                 .thenApply(command::setStartRollout)));
+    }
+
+    /** A restore can lose a rollout and keep its revocation, so a retry with a spec may name the revoked model instead. */
+    private static Optional<RolloutSpec> findModelRetrySpec(ControllerState state, String subject, RetryRequest request) {
+        return Optional.ofNullable(request.spec())
+                .filter(spec -> {
+                    ModelManifest model = Models.getModel(state, spec.model()).getManifest();
+                    return model.getName().equals(subject)
+                            && Rollouts.listActive(state).stream().noneMatch(active -> active.getName().equals(subject))
+                            && !StartValidator.findRevokingCohorts(state, model.getDigest()).isEmpty();
+                })
+                .map(spec -> spec.withName(request.name()));
     }
 
     private static RolloutSpec createRetrySpec(ControllerState state, RolloutRecord original, RetryRequest request) {

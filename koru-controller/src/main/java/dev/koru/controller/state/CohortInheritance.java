@@ -1,5 +1,6 @@
 package dev.koru.controller.state;
 
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.Lineage;
@@ -29,12 +30,15 @@ import java.util.function.UnaryOperator;
  *   <li>The model that most of its robots had in any cohort.
  *   <li>In the first import, the default model. Otherwise none, so that the robots keep their installed model.
  * </ol>
+ *
+ * <p>From feature level 5, a history that a restore has cleared counts too, and is copied as a cleared one.
  */
 final class CohortInheritance {
     private final ControllerState.Builder state;
     private final Inventory previous;
     private final FleetTable table;
     private final LineageTable lineages;
+    private final boolean copiesClearedHistories;
 
     /** By destination cohort, the number of robots from each source cohort. */
     private final Map<Integer, Map<Integer, Integer>> arrivalCounts = new HashMap<>();
@@ -47,6 +51,7 @@ final class CohortInheritance {
         this.previous = previous;
         table = state.getInventory().getTable();
         lineages = state.getLineages();
+        copiesClearedHistories = FeatureLevels.hasFifthLevel(state.getSettings());
     }
 
     static void assignLineages(ControllerState.Builder state, Inventory previous) {
@@ -75,6 +80,7 @@ final class CohortInheritance {
                     ? Lineages.getLineage(lineages, cohortId)
                     : LostCohorts.applyDeferredRevocations(state, cohortId, initial);
             Lineage inherited = findTemplate(cohortId)
+                    .map(template -> template.toBuilder().setCopiedAfterRestore(template.getPromotionsCount() == 0).build())
                     .map(template -> mergeRevocations(template, own))
                     .orElse(own);
             Lineage lineage = supportedLineages.computeIfAbsent(
@@ -141,12 +147,20 @@ final class CohortInheritance {
 
     /** Finds the known-good model of over half of {@code robotCount} robots, and returns the lineage of its largest cohort. */
     private Optional<Lineage> findMajority(Collection<Integer> cohortIds, IntUnaryOperator weights, int robotCount) {
+        return findMajority(cohortIds, weights, robotCount, UnaryOperator.identity())
+                .or(() -> copiesClearedHistories
+                        ? findMajority(cohortIds, weights, robotCount, ClearedHistories::getLastKnownLineage)
+                        : Optional.empty());
+    }
+
+    private Optional<Lineage> findMajority(
+            Collection<Integer> cohortIds, IntUnaryOperator weights, int robotCount, UnaryOperator<Lineage> history) {
         if (cohortIds.isEmpty()) {
             return Optional.empty();
         }
         Map<String, Map<Integer, Integer>> weightsByModel = new HashMap<>();
         for (int cohortId : cohortIds) {
-            Lineages.findKnownGood(Lineages.getLineage(lineages, cohortId))
+            Lineages.findKnownGood(history.apply(Lineages.getLineage(lineages, cohortId)))
                     .ifPresent(promotion -> weightsByModel
                             .computeIfAbsent(promotion.getDigest(), absent -> new LinkedHashMap<>())
                             .put(cohortId, weights.applyAsInt(cohortId)));
@@ -164,6 +178,9 @@ final class CohortInheritance {
 
     /** A cohort for whose hardware the known-good release has no files keeps its installed model. */
     private Lineage removeUnsupportedModels(Lineage lineage, String revision) {
+        if (copiesClearedHistories && lineage.getClearedPromotionsCount() > 0) {
+            return ClearedHistories.clearHistory(removeUnsupportedModels(ClearedHistories.getLastKnownLineage(lineage), revision));
+        }
         List<Lineage.Promotion> supported = lineage.getPromotionsList().stream()
                 .filter(promotion -> Releases.supportsRevision(
                         Models.getModel(state, promotion.getDigest()).getManifest(), revision))
@@ -207,6 +224,6 @@ final class CohortInheritance {
     }
 
     private static String getKnownGoodDigest(Lineage lineage) {
-        return Lineages.findKnownGood(lineage).orElseThrow().getDigest();
+        return Lineages.findKnownGood(ClearedHistories.getLastKnownLineage(lineage)).orElseThrow().getDigest();
     }
 }

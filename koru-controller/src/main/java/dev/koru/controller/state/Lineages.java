@@ -220,6 +220,7 @@ public final class Lineages {
                 .setLiftedRevocationCount(lineage.getLiftedRevocationCount()
                         + Collections.frequency(lineage.getRevokedDigestsList(), knownGoodDigest))
                 .setReverted(!promotions.isEmpty() && (lineage.getReverted() || !isKnownGood(lineage, knownGoodDigest)))
+                .setCopiedAfterRestore(promotions.isEmpty() && lineage.getCopiedAfterRestore())
                 .addAllPromotions(promotions)
                 .addAllClearedPromotions(lineage.getClearedPromotionsList())
                 .addAllRevokedDigests(Lists.removeMatches(lineage.getRevokedDigestsList(), knownGoodDigest::equals));

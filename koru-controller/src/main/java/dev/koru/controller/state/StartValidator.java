@@ -46,6 +46,18 @@ public final class StartValidator {
                     "model '%s' was rolled back in rollout '%2$s'; to try it again, run: koru rollout retry %2$s"
                             .formatted(model.getName(), rejecting.get().getName()));
         }
+        if (!retry
+                && FeatureLevels.hasFifthLevel(state.getSettings())
+                && findRevokingCohorts(state, digest).intersects(targets)) {
+            throw ApiException.conflict(
+                    "model '%s' was rolled back in a rollout that the cluster lacks, as after a restore; to try it again, run: koru rollout retry %1$s --name NAME --spec FILE"
+                            .formatted(model.getName()));
+        }
+    }
+
+    /** Returns the cohorts that have revoked {@code digest}. */
+    public static BitSet findRevokingCohorts(ControllerStateOrBuilder state, String digest) {
+        return Lineages.findCohorts(state.getLineages(), lineage -> lineage.getRevokedDigestsList().contains(digest));
     }
 
     private static void checkKnownGoodModels(ControllerStateOrBuilder state, BitSet targets) {
@@ -66,12 +78,7 @@ public final class StartValidator {
     /** Finds the rollout whose rollback of the model no later promotion has superseded. */
     private static Optional<RolloutRecord> findRejectingRollout(
             ControllerStateOrBuilder state, String digest, BitSet targets) {
-        BitSet revokedTargets = new BitSet();
-        targets.stream()
-                .filter(cohortId -> Lineages.getLineage(state.getLineages(), cohortId)
-                        .getRevokedDigestsList()
-                        .contains(digest))
-                .forEach(revokedTargets::set);
+        BitSet revokedTargets = Cohorts.intersect(findRevokingCohorts(state, digest), targets);
         return Rollouts.findLatest(state, digest)
                 .filter(latest -> latest.getState() == RolloutRecord.State.ROLLED_BACK)
                 .or(() -> state.getRolloutsList().stream()

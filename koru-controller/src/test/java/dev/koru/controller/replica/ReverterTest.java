@@ -1,5 +1,6 @@
 package dev.koru.controller.replica;
 
+import dev.koru.api.rollout.RetryRequest;
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -253,7 +254,8 @@ class ReverterTest {
         divergent.getEdge().broadcast(ControllerRequest.newBuilder().setRevertOrder(order));
         divergent.runSeconds(1);
 
-        assertThat(divergent.startRelease().id()).isNotEqualTo(release.id());
+        RetryRequest retry = new RetryRequest("release", null, RolloutSpec.of("release", "v2", List.of(ControllerCluster.LAST_STAGE), 1L));
+        assertThat(divergent.mutate((api, context) -> api.rollouts().retryRollout(context, "v2", retry)).id()).isNotEqualTo(release.id());
     }
 
     @Test

@@ -36,6 +36,22 @@ class ClearedHistoriesTest {
     }
 
     @Test
+    void cohortThatIsImportedBeforeTheBaselineCopiesTheHistoryOfItsClass() {
+        fixture.promoteModel("second", "v2");
+        fixture.startRollout("third", "v3", false);
+        fixture.rollBack("third");
+        restoreBackup(fixture.getState());
+
+        fixture.addSite("c", "pick");
+
+        assertThat(fixture.formatSlots(8)).isEqualTo("- - []");
+        fixture.setBaseline("v2", 0, 8);
+        assertThat(fixture.getDesiredState(8)).isEqualTo(fixture.getDesiredState(0));
+        fixture.rollBack("second");
+        assertThat(fixture.formatSlots(8)).isEqualTo("- v1 []");
+    }
+
+    @Test
     void baselineOfALostReleaseHasFallbacks() {
         restoreBackup(fixture.getState());
         fixture.setBaseline("v2", 0);

@@ -1,5 +1,6 @@
 package dev.koru.controller.state;
 
+import java.util.function.Function;
 import dev.koru.api.rollout.RolloutState;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,6 +46,8 @@ final class ReferenceFleet {
         /** The history that a restore has cleared, until the next baseline. */
         List<Entry> cleared = new ArrayList<>();
 
+        boolean copiedAfterRestore;
+
         Set<String> revoked = new HashSet<>();
 
         @Nullable
@@ -74,7 +77,7 @@ final class ReferenceFleet {
         }
 
         boolean mayHaveCopied(Release release) {
-            return listLastKnownEntries().isEmpty()
+            return listLastKnownEntries().isEmpty() || copiedAfterRestore
                     || listLastKnownEntries().contains(new Entry(release.model, release));
         }
 
@@ -89,6 +92,7 @@ final class ReferenceFleet {
                     .dropWhile(entry -> known && !entry.model.equals(model))
                     .toList());
             cleared = new ArrayList<>();
+            copiedAfterRestore = false;
             if (!known) {
                 pushEntry(new Entry(model, history.isEmpty() ? null : interrupted));
             }
@@ -96,6 +100,10 @@ final class ReferenceFleet {
 
         String getKnownGood() {
             return history.isEmpty() ? "" : history.get(0).model;
+        }
+
+        String getLastKnownGood() {
+            return listLastKnownModels().stream().findFirst().orElse("");
         }
 
         boolean canRevert(Release release) {
@@ -496,38 +504,39 @@ final class ReferenceFleet {
     }
 
     private Group inheritModels(Group empty, @Nullable Group source) {
-        Optional<Group> origin = Optional.ofNullable(source).filter(cohort -> !cohort.history.isEmpty());
-        Group template = origin.filter(cohort -> cohort.task == empty.task)
-                .or(() -> findClassMajority(empty.task)
+        Optional<Group> origin = Optional.ofNullable(source).filter(cohort -> !cohort.listLastKnownEntries().isEmpty());
+        Optional<Group> copied = origin.filter(cohort -> cohort.task == empty.task)
+                .or(() -> findClassMajority(empty.task, Group::getKnownGood).or(() -> findClassMajority(empty.task, Group::getLastKnownGood))
                         .filter(largest -> selectCohorts(cohortId -> countRobots(cohortId) > 0
                                         && cohorts.get(cohortId).site == empty.site
-                                        && cohorts.get(cohortId).revoked.contains(largest.getKnownGood()))
+                                        && cohorts.get(cohortId).revoked.contains(largest.getLastKnownGood()))
                                 .isEmpty()))
                 .or(() -> origin)
-                .filter(cohort -> !empty.revoked.contains(cohort.getKnownGood()))
-                .orElse(empty);
+                .filter(cohort -> !empty.revoked.contains(cohort.getLastKnownGood()));
+        Group template = copied.orElse(empty);
         Group filled = new Group(empty.site, empty.task);
         template.history.stream()
                 .filter(entry -> !empty.revoked.contains(entry.model)
                         || empty.listModels().contains(entry.model))
                 .forEach(filled.history::add);
         filled.cleared.addAll(template.cleared);
+        filled.copiedAfterRestore = copied.isPresent() ? template.history.isEmpty() : empty.copiedAfterRestore;
         filled.lastWithdrawn = template.lastWithdrawn;
         Stream.of(template.revoked, empty.revoked, recalled).forEach(filled.revoked::addAll);
         return filled;
     }
 
-    private Optional<Group> findClassMajority(int task) {
+    private Optional<Group> findClassMajority(int task, Function<Group, String> knownGood) {
         Set<Integer> members = selectCohorts(cohortId -> cohorts.get(cohortId).task == task);
         ToIntFunction<Predicate<Group>> robotCounter = filter -> members.stream()
                 .filter(cohortId -> filter.test(cohorts.get(cohortId)))
                 .mapToInt(this::countRobots)
                 .sum();
         return members.stream()
-                .filter(cohortId -> !cohorts.get(cohortId).history.isEmpty()
+                .filter(cohortId -> !knownGood.apply(cohorts.get(cohortId)).isEmpty()
                         && 2
-                                        * robotCounter.applyAsInt(other -> other.getKnownGood()
-                                                .equals(cohorts.get(cohortId).getKnownGood()))
+                                        * robotCounter.applyAsInt(other -> knownGood.apply(other)
+                                                .equals(knownGood.apply(cohorts.get(cohortId))))
                                 > robotCounter.applyAsInt(other -> true))
                 .max(Comparator.comparingInt(this::countRobots))
                 .map(cohorts::get);
