@@ -10,8 +10,14 @@ before the baseline it always revoked the model. Nothing told it from the rollba
 
 **Fix.** The state keeps the ids of the orders that a returned view had settled. That view has their lasting effect, so such an order is only audited and settled.
 
-**Still open** if the order returns before any later view, or if the view returns below feature level 4. The model then needs another retry. The order alone cannot show that a retry followed.
+If no gateway has such a view, the robots are the evidence. A Hello names the rollout that promoted the robot's model, and an order has the log index at which it was issued.
+After a restore the gateways pass these reports on, and the state keeps the latest of each cohort. An order omits a cohort that had its model from another rollout at a later index.
+A robot can report only for its own cohort, and a report assigns no model.
 
-**Test.** `RecoveryControlTest.orderThatALostRetrySupersededKeepsTheRetriedModel`. `orderThatReturnsBeforeAnyViewKeepsTheRetriedModel` is the expected failure.
+**No fix is possible** for a cohort none of whose robots has reported the retry when the order arrives. The cluster then has the same data as after a rollback without a retry
+whose other robots were offline, and there the order must take effect at once. Agents of earlier releases send no report. The model then needs another retry.
 
-**Cost.** A state field and a log rule of feature level 4: 8 bytes for each order that a restore has lost.
+**Test.** `RestoreTest.orderOfAParkedRobotKeepsTheFleetOnALostRetry`, `RecoveryControlTest.orderThatALostRetrySupersededKeepsTheRetriedModel` and `onlyALaterPromotionOfItsModelExemptsACohortFromAnOrder`.
+`orderThatReturnsBeforeAnyViewKeepsTheRetriedModel` is the expected failure.
+
+**Cost.** Feature level 4: 8 bytes for each order that a restore has lost. Level 5: a command, and about 110 bytes of state for each cohort with a lost promotion. About 85 bytes in each Hello.

@@ -12,4 +12,4 @@
 
 **Cost.** One small log entry per monitored rollout every 5 minutes.
 
-**Remains.** Only a wall clock can measure an outage of all controllers [and partition leaders](restart-trusts-wall-clock.md). One that is wrong by between an hour and a week at such a restart moves the promotion by that much.
+**Remains.** Only a wall clock can measure an outage in which [every machine reboots](restart-trusts-wall-clock.md). One that is wrong by between an hour and a week at such a restart moves the promotion by that much.

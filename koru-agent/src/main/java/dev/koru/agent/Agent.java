@@ -6,6 +6,7 @@ import dev.koru.agent.link.GatewaySource;
 import dev.koru.agent.report.FrameSender;
 import dev.koru.agent.report.ReportCollector;
 import dev.koru.agent.report.ReportSpool;
+import dev.koru.agent.storage.ModelSlot;
 import dev.koru.agent.storage.SpoolBlock;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.report.HealthReport;
@@ -173,9 +174,17 @@ public final class Agent {
     private final class LinkListener implements GatewayLink.Listener {
         @Override
         public Hello.Builder createHello() {
-            return Hello.newBuilder()
+            Hello.Builder hello = Hello.newBuilder()
                     .setBootId(bootId)
                     .setHighestStamp(supervisor.getState().getHighestStamp());
+            ModelSlot knownGood = supervisor.getState().getKnownGood();
+            if (knownGood.getRolloutId() != 0) {
+                hello.getPromotionBuilder()
+                        .setStableCohortId(knownGood.getCohortId())
+                        .setDigest(knownGood.getDigest())
+                        .setRolloutId(knownGood.getRolloutId());
+            }
+            return hello;
         }
 
         @Override

@@ -9,6 +9,7 @@ import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.ControllerResponse;
 import dev.koru.protocol.wire.NodeHeartbeat;
 import dev.koru.protocol.wire.OrderDelivery;
+import dev.koru.protocol.wire.PromotionReports;
 import dev.koru.protocol.wire.ResponseChunk;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.Topology;
@@ -54,6 +55,9 @@ public final class ControllerClient {
 
         /** Runs, on a gateway only, when a replica reports which gateways lack an order. */
         default void onOrderDelivery(OrderDelivery delivery) {}
+
+        /** Runs, on a gateway only, when the leader no longer needs {@code reports}. */
+        default void onSavedPromotions(PromotionReports reports) {}
 
         default NodeHeartbeat createHeartbeat() {
             return NodeHeartbeat.getDefaultInstance();
@@ -148,6 +152,9 @@ public final class ControllerClient {
                         .findNode(context.nodeName())
                         .filter(node -> !directory.getTopology().getNodesList().contains(node))
                         .ifPresentOrElse(heartbeat::setUnlistedNode, heartbeat::clearUnlistedNode);
+                context.environment()
+                        .getClockId()
+                        .ifPresent(id -> heartbeat.setClockId(id).setClockMillis(eventLoop.getTimeMillis()));
                 connection.send(ControllerRequest.newBuilder()
                         .setHeartbeat(heartbeat
                                 .mergeFrom(listener.createHeartbeat())
@@ -186,6 +193,8 @@ public final class ControllerClient {
                         ClusterView.EMPTY.applyUpdate(response.getStoredView()).shareSections(view));
             } else if (response.hasRevertOrder()) {
                 listener.onOrder(response.getRevertOrder());
+            } else if (response.hasSavedPromotionReports()) {
+                listener.onSavedPromotions(response.getSavedPromotionReports());
             } else if (response.hasOrderDelivery()) {
                 listener.onOrderDelivery(response.getOrderDelivery());
             }

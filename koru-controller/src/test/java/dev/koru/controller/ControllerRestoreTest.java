@@ -1,6 +1,5 @@
 package dev.koru.controller;
 
-import dev.koru.api.rollout.RetryRequest;
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -17,6 +16,7 @@ import dev.koru.api.fleet.Selector;
 import dev.koru.api.model.BaselineRequest;
 import dev.koru.api.model.RecallRequest;
 import dev.koru.api.rollout.AdvanceRequest;
+import dev.koru.api.rollout.RetryRequest;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.api.rollout.RolloutStatus;
@@ -573,7 +573,8 @@ class ControllerRestoreTest {
         assertFails(ErrorCode.CONFLICT, "koru rollout retry v2 --name NAME --spec FILE", cluster::startRelease);
 
         RolloutSpec spec = RolloutSpec.of("ignored", "v2", List.of(ControllerCluster.LAST_STAGE), 1L);
-        cluster.mutate((api, context) -> api.rollouts().retryRollout(context, "v2", new RetryRequest("release", null, spec)));
+        cluster.mutate(
+                (api, context) -> api.rollouts().retryRollout(context, "v2", new RetryRequest("release", null, spec)));
         assertThat(cluster.getReleaseStatus().state()).isEqualTo(RolloutState.RUNNING);
     }
 

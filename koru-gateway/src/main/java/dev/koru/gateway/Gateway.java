@@ -7,6 +7,7 @@ import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.wire.NodeHeartbeat;
 import dev.koru.protocol.wire.OrderDelivery;
+import dev.koru.protocol.wire.PromotionReports;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
@@ -128,6 +129,11 @@ public final class Gateway {
         @Override
         public void onOrder(RevertOrder order) {
             relay.acceptOrder(order);
+        }
+
+        @Override
+        public void onSavedPromotions(PromotionReports reports) {
+            relay.getPromotions().removeReports(reports);
         }
 
         @Override

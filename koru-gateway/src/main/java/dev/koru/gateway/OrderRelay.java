@@ -31,6 +31,7 @@ final class OrderRelay {
     private final Consumer<ControllerRequest> controllers;
     private final Random random;
     private final OrderReach reach;
+    private final PromotionRelay promotions;
 
     OrderRelay(
             NodeContext context,
@@ -39,6 +40,7 @@ final class OrderRelay {
             SessionRegistry sessions,
             Consumer<ControllerRequest> controllers) {
         reach = new OrderReach(eventLoop, sessions);
+        promotions = new PromotionRelay(eventLoop, controllers);
         this.context = context;
         this.eventLoop = eventLoop;
         this.keeper = keeper;
@@ -49,6 +51,7 @@ final class OrderRelay {
     /** Thread-safe. */
     void start() {
         eventLoop.scheduleRepeating(RELAY_PERIOD, () -> {
+            promotions.sendReports();
             keeper.getView().getOrders().forEach(this::sendToControllers);
             keeper.listSupersededViews()
                     .forEach(view -> controllers.accept(ControllerRequest.newBuilder()
@@ -56,6 +59,11 @@ final class OrderRelay {
                             .build()));
             sendToGateways();
         });
+    }
+
+    /** Thread-safe. */
+    PromotionRelay getPromotions() {
+        return promotions;
     }
 
     /** Returns whether an order from a robot or an operator may be accepted. Nodes pass on only such orders. Thread-safe. */

@@ -1,5 +1,7 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.StableIds;
 import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.FrameDecoder;
 import dev.koru.protocol.report.HealthReport;
@@ -9,6 +11,7 @@ import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.Hello;
+import dev.koru.protocol.wire.PromotionReport;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.SequenceRange;
@@ -145,6 +148,7 @@ final class RobotSession {
             forwarder.close();
             forwarder = new ReportForwarder(this, shard, placement, hello.getBootId());
         }
+        acceptPromotion(hello);
         acceptOrders(hello.getHeldOrdersList());
         awaitedStamp = shard.getView().isOlderThan(hello.getHighestStamp()) ? hello.getHighestStamp() : null;
         sendDirective();
@@ -323,6 +327,31 @@ final class RobotSession {
     private long getHealthyMillis(long nowMillis) {
         return Math.min(
                 shard.getHealthyMillis(nowMillis), forwarder.getPartition().getHealthyMillis(nowMillis));
+    }
+
+    /** Passes on a promotion that a restore may have lost. A robot can report only that of its own cohort. */
+    private void acceptPromotion(Hello hello) {
+        PromotionReport reported = hello.getPromotion();
+        Stamp stamp = hello.getHighestStamp();
+        if (ModelDigests.isValid(reported.getDigest())
+                && stamp.getGeneration() < shard.getView().getGeneration()
+                && reported.getStableCohortId()
+                        == StableIds.getStableCohortId(
+                                shard.getView().getClusterView().fleet(), placement.cohortId())) {
+            // The copy has no unknown fields, which would halt the controllers' log.
+            shard.getServices()
+                    .relay()
+                    .getPromotions()
+                    .addReport(PromotionReport.newBuilder()
+                            .setStableCohortId(reported.getStableCohortId())
+                            .setDigest(reported.getDigest())
+                            .setRolloutId(reported.getRolloutId())
+                            .setStamp(Stamp.newBuilder()
+                                    .setGeneration(stamp.getGeneration())
+                                    .setEpoch(stamp.getEpoch())
+                                    .setIndex(stamp.getIndex()))
+                            .build());
+        }
     }
 
     /** Passes on the orders that the robot holds, because their issuer may be gone. */

@@ -12,11 +12,15 @@ import io.netty.channel.SelectStrategyFactory;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -41,6 +45,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     private final Network network;
     private final List<NettyEventLoop> eventLoops = new CopyOnWriteArrayList<>();
     private final List<ExecutorService> workers = new CopyOnWriteArrayList<>();
+    private final OptionalLong clockId = readClockId();
     private volatile boolean closed;
 
     /** Creates the environment of a process that only opens outgoing connections. */
@@ -109,6 +114,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
+    public OptionalLong getClockId() {
+        return clockId;
+    }
+
+    @Override
     public void halt(Throwable cause) {
         if (!closed) {
             LOG.error("Halting after an unrecoverable error", cause);
@@ -130,6 +140,19 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    /** On Linux, {@link System#nanoTime} is {@code CLOCK_MONOTONIC}, which depends on the boot and on the time namespace. */
+    private static OptionalLong readClockId() throws IOException {
+        Path bootIdFile = Path.of("/proc/sys/kernel/random/boot_id");
+        Path offsetsFile = Path.of("/proc/self/timens_offsets");
+        if (!Files.isReadable(bootIdFile)) {
+            return OptionalLong.empty();
+        }
+        String identity =
+                Files.readString(bootIdFile) + (Files.isReadable(offsetsFile) ? Files.readString(offsetsFile) : "");
+        return OptionalLong.of(UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8))
+                .getLeastSignificantBits());
     }
 
     private Runnable guardTask(Runnable task) {

@@ -29,6 +29,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class NettyNetworkTest {
@@ -58,6 +60,15 @@ class NettyNetworkTest {
                         },
                         reason -> {});
             });
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void environmentsOfOneMachineShareTheirClockId(@TempDir Path directory) throws IOException {
+        try (SystemEnvironment other =
+                new SystemEnvironment(directory, AUTHORITY.issueNodeCredentials("node-2", "localhost"))) {
+            assertThat(other.getClockId()).isPresent().isEqualTo(environment.getClockId());
         }
     }
 

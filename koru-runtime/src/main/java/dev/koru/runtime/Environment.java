@@ -2,6 +2,7 @@ package dev.koru.runtime;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -28,6 +29,11 @@ public interface Environment {
 
     /** Returns the wall clock time. It can jump, so no safety decision may depend on it. */
     Instant getWallTime();
+
+    /** Identifies the clock of the event loops if it outlives this process: equal ids mean one clock. Empty otherwise. */
+    default OptionalLong getClockId() {
+        return OptionalLong.empty();
+    }
 
     /** Terminates the process after an unrecoverable error. An exception that escapes a task has the same effect. */
     void halt(Throwable cause);

@@ -2,6 +2,7 @@ package dev.koru.testkit;
 
 import dev.koru.runtime.Environment;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ public final class SimulatedMachine {
     private final SimulatedDisk disk;
     private @Nullable SimulatedProcess process;
     private double clockRate = 1;
+    private OptionalLong clockOriginNanos = OptionalLong.empty();
     private boolean nearConnectionLimit;
     private Duration wallClockOffset = Duration.ZERO;
     private Predicate<String> hungWorkerFilter = workerName -> false;
@@ -80,6 +82,16 @@ public final class SimulatedMachine {
     /** Sets the ratio of the monotonic clock to true time, for processes that start later. */
     public void setClockRate(double clockRate) {
         this.clockRate = clockRate;
+    }
+
+    /** Ends the process, and starts a monotonic clock that all later processes share. Until then, each has its own. */
+    public void reboot() {
+        kill();
+        clockOriginNanos = OptionalLong.of(simulation.getRandom().nextLong(1L << 50));
+    }
+
+    OptionalLong getClockOriginNanos() {
+        return clockOriginNanos;
     }
 
     public void setWallClockOffset(Duration offset) {

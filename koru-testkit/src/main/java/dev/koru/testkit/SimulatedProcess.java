@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -32,7 +33,8 @@ final class SimulatedProcess implements Environment {
         this.simulation = simulation;
         this.machine = machine;
         this.clockRate = clockRate;
-        this.clockOriginNanos = simulation.getRandom().nextLong(1L << 50);
+        this.clockOriginNanos = machine.getClockOriginNanos()
+                .orElseGet(() -> simulation.getRandom().nextLong(1L << 50));
     }
 
     @Override
@@ -63,6 +65,11 @@ final class SimulatedProcess implements Environment {
     @Override
     public Instant getWallTime() {
         return Simulation.START_TIME.plusNanos(simulation.getNanoTime()).plus(machine.getWallClockOffset());
+    }
+
+    @Override
+    public OptionalLong getClockId() {
+        return machine.getClockOriginNanos();
     }
 
     @Override

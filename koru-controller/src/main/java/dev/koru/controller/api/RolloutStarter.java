@@ -1,8 +1,5 @@
 package dev.koru.controller.api;
 
-import dev.koru.controller.state.StartValidator;
-import dev.koru.protocol.wire.ModelManifest;
-import java.util.Optional;
 import dev.koru.api.ApiException;
 import dev.koru.api.MutationContext;
 import dev.koru.api.Validation;
@@ -24,10 +21,13 @@ import dev.koru.controller.proto.StoredPlan;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.Rollouts;
+import dev.koru.controller.state.StartValidator;
 import dev.koru.controller.state.StoredDocuments;
 import dev.koru.gate.design.Planner;
 import dev.koru.gate.proto.GatePlan;
+import dev.koru.protocol.wire.ModelManifest;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -81,19 +81,23 @@ final class RolloutStarter {
                         state -> prepareStart(
                                         state,
                                         findModelRetrySpec(state, rollout, request)
-                                                .orElseGet(() -> createRetrySpec(state, Rollouts.getRollout(state, rollout), request)),
+                                                .orElseGet(() -> createRetrySpec(
+                                                        state, Rollouts.getRollout(state, rollout), request)),
                                         true)
                                 .thenApply(command::setStartRollout)));
     }
 
     /** A restore can lose a rollout and keep its revocation, so a retry with a spec may name the revoked model instead. */
-    private static Optional<RolloutSpec> findModelRetrySpec(ControllerState state, String subject, RetryRequest request) {
+    private static Optional<RolloutSpec> findModelRetrySpec(
+            ControllerState state, String subject, RetryRequest request) {
         return Optional.ofNullable(request.spec())
                 .filter(spec -> {
                     ModelManifest model = Models.getModel(state, spec.model()).getManifest();
                     return model.getName().equals(subject)
-                            && Rollouts.listActive(state).stream().noneMatch(active -> active.getName().equals(subject))
-                            && !StartValidator.findRevokingCohorts(state, model.getDigest()).isEmpty();
+                            && Rollouts.listActive(state).stream()
+                                    .noneMatch(active -> active.getName().equals(subject))
+                            && !StartValidator.findRevokingCohorts(state, model.getDigest())
+                                    .isEmpty();
                 })
                 .map(spec -> spec.withName(request.name()));
     }

@@ -11,6 +11,7 @@ import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A step proves only that its time has passed, because a replica may apply it late. The clock is <em>anchored</em> once it
  * has timed a step itself, or two steps have arrived as far apart as they were made. Until then, the time since the last
- * step comes from the monotonic clock of a partition's leader that has run since, or else from the wall clock.
+ * step comes from the monotonic clock of a machine or of a partition's leader that has run since, or else from the wall clock.
  */
 final class GateClock {
     /** The leader saves a step at least this often, so that only an outage exceeds {@link #MAX_INITIAL_LEAD_MILLIS}. */
@@ -56,13 +57,19 @@ final class GateClock {
     /** @param offsetMillis the local monotonic clock less the reference clock */
     private record ReferenceClock(long id, long offsetMillis) {}
 
+    /** Publishes a reference clock: a partition's leader, or a node for its machine. */
+    enum SourceKind {
+        PARTITION,
+        NODE
+    }
+
     /** A step's time, and the monotonic time at which this replica applied it. */
     private record Arrival(long savedMillis, long localMillis) {}
 
     private final Environment environment;
     private final EventLoop eventLoop;
     private final long startMillis;
-    private final Map<Integer, ReferenceClock> referenceClocksByPartition = new TreeMap<>();
+    private final Map<SourceKind, Map<String, ReferenceClock>> referenceClocks = new EnumMap<>(SourceKind.class);
     private GateClockRecord lastSaved = GateClockRecord.getDefaultInstance();
     private long offsetMillis;
     private long skippedMillis;
@@ -117,14 +124,15 @@ final class GateClock {
     }
 
     /**
-     * Records a partition's {@code reading}, which was sent at {@code sentTimeMillis} on this process's clock. Returns the
+     * Records a source's {@code reading}, which was sent at {@code sentTimeMillis} on this process's clock. Returns the
      * correction, which is 0 unless the reading replaces the wall clock.
      */
-    long observeReference(int partitionId, CountUpdate.ReferenceClock reading, long sentTimeMillis) {
+    long observeReference(SourceKind kind, String sourceName, CountUpdate.ReferenceClock reading, long sentTimeMillis) {
         boolean usesWallClock =
                 !anchored && lastSavedMillis != 0 && findReferenceTime().isEmpty();
-        referenceClocksByPartition.put(
-                partitionId, new ReferenceClock(reading.getId(), sentTimeMillis - reading.getTimeMillis()));
+        referenceClocks
+                .computeIfAbsent(kind, absent -> new TreeMap<>())
+                .put(sourceName, new ReferenceClock(reading.getId(), sentTimeMillis - reading.getTimeMillis()));
         return usesWallClock && findReferenceTime().isPresent()
                 ? correctTime(estimateTimeSinceStep(), MAX_LEAD_MILLIS)
                 : 0;
@@ -144,8 +152,8 @@ final class GateClock {
                 .setWallLeadMillis(getWallLeadMillis())
                 .setSkippedMillis(skippedMillis)
                 .setUnverifiedMillis(unverifiedMillis);
-        referenceClocksByPartition.values().stream()
-                .limit(MAX_SAVED_REFERENCE_COUNT)
+        referenceClocks.values().stream()
+                .flatMap(clocks -> clocks.values().stream().limit(MAX_SAVED_REFERENCE_COUNT))
                 .forEach(clock -> record.putReferenceOffsetsMillis(clock.id(), offsetMillis + clock.offsetMillis()));
         return step.toBuilder()
                 .putRecords(RECORD_KEY, record.build().toByteString())
@@ -214,7 +222,8 @@ final class GateClock {
 
     /** Returns the gates' time by a reference clock that the last step has read too. */
     private OptionalLong findReferenceTime() {
-        return referenceClocksByPartition.values().stream()
+        return referenceClocks.values().stream()
+                .flatMap(clocks -> clocks.values().stream())
                 .filter(clock -> lastSaved.containsReferenceOffsetsMillis(clock.id()))
                 .mapToLong(clock -> eventLoop.getTimeMillis()
                         - clock.offsetMillis()

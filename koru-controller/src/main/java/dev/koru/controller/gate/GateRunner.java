@@ -13,6 +13,7 @@ import dev.koru.controller.replica.Replica;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.gate.count.FleetCounts;
 import dev.koru.gate.proto.CountUpdate;
+import dev.koru.protocol.wire.NodeHeartbeat;
 import dev.koru.protocol.wire.PartitionUpdate;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
@@ -40,6 +41,8 @@ public final class GateRunner {
 
     /** The gates also run whenever counts arrive. */
     private static final Duration REVIEW_PERIOD = Duration.ofMillis(50);
+
+    private static final long MAX_HEARTBEAT_AGE_MILLIS = 250;
 
     private final GateInputs inputs;
     private final Map<Long, RolloutDriver> drivers = new LinkedHashMap<>();
@@ -86,6 +89,18 @@ public final class GateRunner {
         partitions.recordUpdate(update, dataTimeMillis);
         inputs.replica().captureRole();
         gateLoop.execute(() -> applyCounts(update, sentTimeMillis, dataTimeMillis));
+    }
+
+    /** Reads the clock of a node's machine from {@code heartbeat}, unless a delay has made {@code sentTimeMillis} inexact. */
+    public void acceptHeartbeat(String nodeName, NodeHeartbeat heartbeat, long sentTimeMillis) {
+        if (heartbeat.hasClockId()
+                && replica.getEventLoop().getTimeMillis() - sentTimeMillis <= MAX_HEARTBEAT_AGE_MILLIS) {
+            CountUpdate.ReferenceClock reading = CountUpdate.ReferenceClock.newBuilder()
+                    .setId(heartbeat.getClockId())
+                    .setTimeMillis(heartbeat.getClockMillis())
+                    .build();
+            gateLoop.execute(() -> observeReference(GateClock.SourceKind.NODE, nodeName, reading, sentTimeMillis));
+        }
     }
 
     /** Returns the command that starts the planned {@code rollout} with its first draw. Saves nothing. */
@@ -152,10 +167,12 @@ public final class GateRunner {
     private void applyCounts(PartitionUpdate update, long sentTimeMillis, long dataTimeMillis) {
         try {
             CountUpdate counts = CountUpdate.parseFrom(update.getCounts());
-            if (counts.hasReferenceClock()
-                    && applyCorrection(inputs.clock()
-                            .observeReference(update.getPartitionId(), counts.getReferenceClock(), sentTimeMillis))) {
-                adoptState(adoptedState);
+            if (counts.hasReferenceClock()) {
+                observeReference(
+                        GateClock.SourceKind.PARTITION,
+                        Integer.toString(update.getPartitionId()),
+                        counts.getReferenceClock(),
+                        sentTimeMillis);
             }
             inputs.counts().setGeneration(update.getPartitionId(), update.getGeneration());
             inputs.counts()
@@ -168,6 +185,13 @@ public final class GateRunner {
             scheduleReview();
         } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
             LOG.warn("Ignoring malformed counts of partition {}: {}", update.getPartitionId(), e.getMessage());
+        }
+    }
+
+    private void observeReference(
+            GateClock.SourceKind kind, String sourceName, CountUpdate.ReferenceClock reading, long sentTimeMillis) {
+        if (applyCorrection(inputs.clock().observeReference(kind, sourceName, reading, sentTimeMillis))) {
+            adoptState(adoptedState);
         }
     }
 

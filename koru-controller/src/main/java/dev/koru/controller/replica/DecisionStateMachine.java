@@ -11,6 +11,7 @@ import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.OrderControl;
+import dev.koru.controller.state.RejectedOrders;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.protocol.wire.Stamp;
 import java.io.IOException;
@@ -47,6 +48,7 @@ public final class DecisionStateMachine implements StateMachine<Optional<ApiExce
             next = Commands.applyCommand(next, command);
         } catch (ApiException e) {
             rejection = Optional.of(e);
+            next = RejectedOrders.applyRejection(next, command, e);
         }
         replaceState(OrderControl.settleOrder(next, command));
         return rejection;

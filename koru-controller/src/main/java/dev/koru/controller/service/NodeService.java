@@ -140,7 +140,10 @@ public final class NodeService {
 
     void handleRequest(NodeSession session, ControllerRequest request, long sentTimeMillis) {
         switch (request.getBodyCase()) {
-            case HEARTBEAT -> handleHeartbeat(session, request.getHeartbeat());
+            case HEARTBEAT -> {
+                gateRunner.acceptHeartbeat(session.getPeerName(), request.getHeartbeat(), sentTimeMillis);
+                handleHeartbeat(session, request.getHeartbeat());
+            }
             case CONFIRMATION_REQUEST ->
                 confirmQuorum(session, request.getConfirmationRequest().getRequestId());
             case PARTITION_UPDATE -> {
@@ -168,6 +171,7 @@ public final class NodeService {
                 sendReplicaStatus(session);
             }
             case SUPERSEDED_VIEW -> recovery.recoverRevocations(request.getSupersededView());
+            case PROMOTION_REPORTS -> recovery.savePromotions(session, request.getPromotionReports());
             case ADMIN_TOKEN_SHA256 -> recovery.createAdminToken(session, request.getAdminTokenSha256());
             case PARTITION_REQUEST ->
                 partitions

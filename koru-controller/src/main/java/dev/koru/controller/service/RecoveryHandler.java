@@ -6,8 +6,11 @@ import dev.koru.controller.replica.Replica;
 import dev.koru.controller.state.Generations;
 import dev.koru.controller.state.PartitionRecoveries;
 import dev.koru.controller.state.RecoveryControl;
+import dev.koru.controller.state.ReportedPromotions;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.ControllerResponse;
 import dev.koru.protocol.wire.PartitionUpdate;
+import dev.koru.protocol.wire.PromotionReports;
 import dev.koru.protocol.wire.ViewUpdate;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +30,20 @@ public final class RecoveryHandler {
 
     void recoverRevocations(ViewUpdate superseded) {
         proposeIfDue(state -> RecoveryControl.createCommand(state, superseded));
+    }
+
+    /** Below feature level 5 there is no answer, so the gateway repeats {@code reports} until the level has risen. */
+    void savePromotions(NodeSession session, PromotionReports reports) {
+        ControllerState state = replica.getState();
+        if (!replica.canAppend() || !FeatureLevels.hasFifthLevel(state.getSettings())) {
+            return;
+        }
+        ReportedPromotions.createCommand(state, reports)
+                .map(replica::propose)
+                .orElseGet(() -> CompletableFuture.completedFuture(state))
+                .thenRun(() -> session.sendResponse(ControllerResponse.newBuilder()
+                        .setSavedPromotionReports(reports)
+                        .build()));
     }
 
     void checkPartition(PartitionUpdate update) {

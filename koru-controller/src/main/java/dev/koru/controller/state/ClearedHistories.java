@@ -38,7 +38,9 @@ final class ClearedHistories {
     /** A cohort without any history of its own may be one that a restore erased, and have copied any promotion. */
     static boolean mayHavePromotion(Lineage lineage, long rolloutId) {
         List<Lineage.Promotion> promotions = getLastKnownLineage(lineage).getPromotionsList();
-        return promotions.isEmpty() || lineage.getCopiedAfterRestore() || promotions.stream().anyMatch(promotion -> promotion.getRolloutId() == rolloutId);
+        return promotions.isEmpty()
+                || lineage.getCopiedAfterRestore()
+                || promotions.stream().anyMatch(promotion -> promotion.getRolloutId() == rolloutId);
     }
 
     /** Returns whether the cleared history ends with {@code digest}, and a rollback of {@code rolloutId} would leave it so. */

@@ -1,10 +1,10 @@
 package dev.koru.controller.state;
 
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.LineageTable;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.FleetTable;
 import java.util.ArrayList;
@@ -80,7 +80,9 @@ final class CohortInheritance {
                     ? Lineages.getLineage(lineages, cohortId)
                     : LostCohorts.applyDeferredRevocations(state, cohortId, initial);
             Lineage inherited = findTemplate(cohortId)
-                    .map(template -> template.toBuilder().setCopiedAfterRestore(template.getPromotionsCount() == 0).build())
+                    .map(template -> template.toBuilder()
+                            .setCopiedAfterRestore(template.getPromotionsCount() == 0)
+                            .build())
                     .map(template -> mergeRevocations(template, own))
                     .orElse(own);
             Lineage lineage = supportedLineages.computeIfAbsent(
@@ -179,7 +181,8 @@ final class CohortInheritance {
     /** A cohort for whose hardware the known-good release has no files keeps its installed model. */
     private Lineage removeUnsupportedModels(Lineage lineage, String revision) {
         if (copiesClearedHistories && lineage.getClearedPromotionsCount() > 0) {
-            return ClearedHistories.clearHistory(removeUnsupportedModels(ClearedHistories.getLastKnownLineage(lineage), revision));
+            return ClearedHistories.clearHistory(
+                    removeUnsupportedModels(ClearedHistories.getLastKnownLineage(lineage), revision));
         }
         List<Lineage.Promotion> supported = lineage.getPromotionsList().stream()
                 .filter(promotion -> Releases.supportsRevision(
@@ -224,6 +227,8 @@ final class CohortInheritance {
     }
 
     private static String getKnownGoodDigest(Lineage lineage) {
-        return Lineages.findKnownGood(ClearedHistories.getLastKnownLineage(lineage)).orElseThrow().getDigest();
+        return Lineages.findKnownGood(ClearedHistories.getLastKnownLineage(lineage))
+                .orElseThrow()
+                .getDigest();
     }
 }

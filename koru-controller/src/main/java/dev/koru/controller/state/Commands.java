@@ -95,6 +95,8 @@ public final class Commands {
             case SAVE_ROBOT_RANKINGS -> RolloutControl.saveRankings(transaction, command.getSaveRobotRankings());
             case ROLL_BACK ->
                 OrderControl.resolveRollback(transaction.getPreviousState(), command)
+                        .flatMap(rollback -> ReportedPromotions.omitRetriedCohorts(
+                                transaction.getPreviousState(), rollback, command.getRevertOrder()))
                         .ifPresent(rollback -> RollbackControl.rollBack(transaction, rollback));
             case CREATE_TOKEN -> AccessControl.createToken(transaction, command.getCreateToken());
             case REVOKE_TOKEN -> AccessControl.revokeToken(transaction, command.getRevokeToken());
@@ -114,6 +116,8 @@ public final class Commands {
                 RecoveryControl.recoverRevocations(transaction, command.getRecoverRevocations());
             case RECORD_PARTITION_RECOVERY ->
                 PartitionRecoveries.recordRecovery(transaction, command.getRecordPartitionRecovery());
+            case RECORD_PROMOTIONS ->
+                ReportedPromotions.recordReports(transaction.getState(), command.getRecordPromotions());
             case BODY_NOT_SET -> {}
         }
     }

@@ -1,6 +1,7 @@
 package dev.koru.controller.state;
 
 import dev.koru.api.ApiException;
+import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.Lineage;
@@ -36,10 +37,14 @@ final class Fallbacks {
 
     /** Returns the cohorts whose known-good model the transaction has made impossible to roll back. */
     static BitSet findNewlyUnprotectedCohorts(Transaction transaction) {
-        return findNewMatches(
-                transaction,
-                lineage -> Lineages.getPromotingRolloutId(lineage) != 0
-                        && Lineages.listFallbacks(lineage).isEmpty());
+        return findNewMatches(transaction.getPreviousState(), transaction.getState(), Fallbacks::isUnprotected);
+    }
+
+    /** Returns the cohorts for which the recall that led from {@code before} to {@code after} needs a confirmation. */
+    static BitSet findEndangeredCohorts(ControllerState before, ControllerState after) {
+        return Cohorts.unite(
+                findNewMatches(before, after, Fallbacks::lacksModel),
+                findNewMatches(before, after, Fallbacks::isUnprotected));
     }
 
     /** Returns the cohorts whose known-good model was revoked before the transaction. */
@@ -55,7 +60,7 @@ final class Fallbacks {
     static void checkRecall(Transaction transaction) {
         Inventory inventory = transaction.getState().getInventory();
         List<String> consequences = new ArrayList<>();
-        BitSet stopped = findNewMatches(transaction, lineage -> lineage.getPromotionsCount() == 0);
+        BitSet stopped = findNewMatches(transaction.getPreviousState(), transaction.getState(), Fallbacks::lacksModel);
         if (!stopped.isEmpty()) {
             boolean hadFallback = stopped.intersects(Lineages.findCohorts(
                     transaction.getPreviousState().getLineages(),
@@ -87,13 +92,22 @@ final class Fallbacks {
         }
     }
 
-    private static BitSet findNewMatches(Transaction transaction, Predicate<Lineage> filter) {
-        return Cohorts.subtract(
-                findOccupied(transaction.getState(), filter), findOccupied(transaction.getPreviousState(), filter));
+    private static boolean lacksModel(Lineage lineage) {
+        return lineage.getPromotionsCount() == 0;
+    }
+
+    private static boolean isUnprotected(Lineage lineage) {
+        return Lineages.getPromotingRolloutId(lineage) != 0
+                && Lineages.listFallbacks(lineage).isEmpty();
+    }
+
+    private static BitSet findNewMatches(
+            ControllerStateOrBuilder before, ControllerStateOrBuilder after, Predicate<Lineage> filter) {
+        return Cohorts.subtract(findOccupied(after, filter), findOccupied(before, filter));
     }
 
     /** A cleared history counts, because the robots still run and store its models. */
-    private static BitSet findOccupied(ControllerStateOrBuilder state, Predicate<Lineage> filter) {
+    static BitSet findOccupied(ControllerStateOrBuilder state, Predicate<Lineage> filter) {
         return Cohorts.intersect(
                 Lineages.findCohorts(
                         state.getLineages(), lineage -> filter.test(ClearedHistories.getLastKnownLineage(lineage))),

@@ -105,7 +105,8 @@ final class ModelControl {
         if (transaction.hasThirdLevel()
                 && !Models.getModel(previous, digest).getRecalled()
                 && transaction.getState().getDecisionsCount() == decisionCount) {
-            transaction.saveRecall(
+            transaction.saveModelDecision(
+                    DecisionRecord.Kind.RECALL,
                     digest,
                     Lineages.findCohorts(
                             transaction.getState().getLineages(),

@@ -98,6 +98,9 @@ public final class OrderBuilder {
         if (FeatureLevels.hasFourthLevel(state.getSettings())) {
             order.setIssueEpochMillis(command.getOrigin().getOrderEpochMillis());
         }
+        if (FeatureLevels.hasFifthLevel(state.getSettings())) {
+            order.setIssueIndex(state.getStamp().getIndex());
+        }
         return Optional.of(order.setOrderId(RevertOrders.computeId(order))
                 .setCommand(resolved.build().toByteString()));
     }

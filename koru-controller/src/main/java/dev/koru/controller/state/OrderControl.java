@@ -105,7 +105,9 @@ public final class OrderControl {
                 lineage ->
                         ClearedHistories.hasModelFromOtherDecision(lineage, order.getDigest(), order.getRolloutId()));
         BitSet listed = Cohorts.toSet(findCohortIds(state, order));
-        IntPredicate isListed = cohortId -> order.getStableCohortIdsCount() == 0 || listed.get(cohortId);
+        BitSet retried = ReportedPromotions.findRetriedCohorts(state, order);
+        IntPredicate isListed =
+                cohortId -> (order.getStableCohortIdsCount() == 0 || listed.get(cohortId)) && !retried.get(cohortId);
         revokeUnassignedModel(state, order.getDigest(), isListed.and(cohortId -> !earlierHolders.get(cohortId)));
         if (transaction.hasFourthLevel() && predatesRestore(state, order)) {
             LateRollbacks.applyOrder(transaction, order.getDigest(), isListed);

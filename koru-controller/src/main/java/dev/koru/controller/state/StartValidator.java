@@ -57,7 +57,8 @@ public final class StartValidator {
 
     /** Returns the cohorts that have revoked {@code digest}. */
     public static BitSet findRevokingCohorts(ControllerStateOrBuilder state, String digest) {
-        return Lineages.findCohorts(state.getLineages(), lineage -> lineage.getRevokedDigestsList().contains(digest));
+        return Lineages.findCohorts(
+                state.getLineages(), lineage -> lineage.getRevokedDigestsList().contains(digest));
     }
 
     private static void checkKnownGoodModels(ControllerStateOrBuilder state, BitSet targets) {

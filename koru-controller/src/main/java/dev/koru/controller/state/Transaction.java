@@ -111,12 +111,12 @@ final class Transaction {
                         .addAllEvidence(command.getEvidenceList()));
     }
 
-    /** Records the recall of a model that ends no rollout. */
-    void saveRecall(String digest, BitSet cohortIds) {
+    /** Records a decision about a model that concerns no single rollout. */
+    void saveModelDecision(DecisionRecord.Kind kind, String digest, BitSet cohortIds) {
         state.addDecisions(DecisionRecord.newBuilder()
                 .setStamp(state.getStamp())
                 .setOrigin(command.getOrigin())
-                .setKind(DecisionRecord.Kind.RECALL)
+                .setKind(kind)
                 .setRolloutIndex(-1)
                 .setModelDigest(digest)
                 .addAllCohortIds(Cohorts.toList(cohortIds))

@@ -9,6 +9,8 @@ import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.api.rollout.StageSpec;
+import dev.koru.cluster.ControllerClient;
+import dev.koru.cluster.NodeContext;
 import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.controller.testing.EdgeNode;
 import java.time.Duration;
@@ -106,6 +108,30 @@ class GateClockTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"600, 3, 120, ROLLED_BACK", "-600, 300, 120, PROMOTED", "600, 4000, 4100, ROLLED_BACK"})
+    void machineThatOutlivesAllProcessesDatesEventsDespiteWrongWallClocks(
+            int offsetSeconds, int outageSeconds, int ageSeconds, RolloutState expectedState) {
+        cluster.getMachine("gateway").reboot();
+        startGateway();
+        cluster.startRollout(createSpec("release"));
+        cluster.runSeconds(300);
+        advanceRelease();
+        advanceRelease();
+        cluster.runSeconds(5);
+        ControllerCluster.NAMES.forEach(name -> {
+            cluster.getMachine(name).kill();
+            cluster.getMachine(name).setWallClockOffset(Duration.ofSeconds(offsetSeconds));
+        });
+        edge.replaceReferenceClock();
+        startGateway();
+        restartControllers(ControllerCluster.NAMES, outageSeconds);
+
+        edge.reportLateCrash(0, 1000L * ageSeconds);
+
+        assertStateAfterEvent(expectedState);
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void restartWithWallClocksAheadDoesNotShortenTheWatch(boolean partitionRestarts) {
         cluster.startRollout(createSpec("release", 1800L));
@@ -152,6 +178,11 @@ class GateClockTest {
         edge.reportLateCrash(0, 1000L * ageSeconds);
 
         assertStateAfterEvent(expectedState);
+    }
+
+    private void startGateway() {
+        NodeContext gateway = cluster.startProcess("gateway");
+        new ControllerClient(gateway, gateway.environment().createEventLoop("control"), view -> {}).start();
     }
 
     private void assertStateAfterEvent(RolloutState expectedState) {

@@ -1,6 +1,5 @@
 package dev.koru.controller.replica;
 
-import dev.koru.api.rollout.RetryRequest;
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +19,7 @@ import dev.koru.api.model.RecallRequest;
 import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
+import dev.koru.api.rollout.RetryRequest;
 import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutState;
@@ -254,8 +254,12 @@ class ReverterTest {
         divergent.getEdge().broadcast(ControllerRequest.newBuilder().setRevertOrder(order));
         divergent.runSeconds(1);
 
-        RetryRequest retry = new RetryRequest("release", null, RolloutSpec.of("release", "v2", List.of(ControllerCluster.LAST_STAGE), 1L));
-        assertThat(divergent.mutate((api, context) -> api.rollouts().retryRollout(context, "v2", retry)).id()).isNotEqualTo(release.id());
+        RetryRequest retry = new RetryRequest(
+                "release", null, RolloutSpec.of("release", "v2", List.of(ControllerCluster.LAST_STAGE), 1L));
+        assertThat(divergent
+                        .mutate((api, context) -> api.rollouts().retryRollout(context, "v2", retry))
+                        .id())
+                .isNotEqualTo(release.id());
     }
 
     @Test

@@ -3,7 +3,9 @@ package dev.koru.controller.state;
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
+import dev.koru.consensus.LogPosition;
 import dev.koru.controller.proto.CohortLabels;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
@@ -12,11 +14,17 @@ import dev.koru.controller.proto.Origin;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.StoredSelector;
 import dev.koru.controller.proto.TokenRecord;
+import dev.koru.controller.replica.DecisionStateMachine;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.StableIds;
 import dev.koru.protocol.wire.RevertOrder;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,6 +113,52 @@ class OrderControlTest {
         fixture.recallModel("v1");
 
         assertFails(ErrorCode.CONFLICT, "would stop 6 robots", () -> saveOrder(order));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectedRecallStaysInForceWhereItNeedsNoConfirmation(boolean hasCommand) {
+        Command recall = createRecall("admin", "v2")
+                .setOrigin(Origin.newBuilder().setActor("admin").setIdempotencyKey("key"))
+                .setOperation(Commands.createOperation("model.recall", "v2", ""))
+                .build();
+        RevertOrder order = createOrder(recall, hasCommand);
+        fixture.recallModel("v1");
+        fixture.startRollout("third", "v3", false, List.of(List.of(0, 1)));
+        fixture.advanceRollout("third");
+        fixture.registerModel("v4", false);
+        fixture.startRollout("fourth", "v4", false, List.of(List.of(0, 1)));
+        fixture.advanceRollout("fourth");
+        fixture.startRollout("again", "v2", false, List.of(List.of(0)));
+        fixture.advanceRollout("again");
+
+        assertThat(applyEntry(order)).isPresent();
+
+        assertThat(fixture.formatDesiredModels()).isEqualTo("v4 v4 v2 v2 v2 v2 - -");
+        assertThat(fixture.formatSlots(0)).isEqualTo(fixture.formatSlots(1)).isEqualTo("- v4 [v3]");
+        assertThat(Models.getModel(fixture.getState(), "v2").getRecalled()).isFalse();
+        assertThat(fixture.getLastDecision().getKind()).isEqualTo(DecisionRecord.Kind.PAGE);
+        assertThat(fixture.getLastDecision().getCohortIdsList()).containsExactly(2, 3, 4, 5);
+        assertThat(fixture.getLastDecision().getReason()).contains("would stop 4 robots");
+        assertThat(AuditLog.containsRequest(fixture.getState(), recall)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orderOfARevokedTokenOnlyPages(boolean isRecall) {
+        createToken(TokenRecord.newBuilder());
+        RevertOrder order = createOrder(
+                isRecall
+                        ? createRecall("alice", "v2").build()
+                        : createRollback("alice", RollBack.newBuilder().setRollout("second")),
+                false);
+        fixture.applyCommand(command -> command.setRevokeToken("alice"));
+
+        assertThat(applyEntry(order)).isPresent();
+
+        assertThat(fixture.formatDesiredModels()).isEqualTo("v2 v2 v2 v2 v2 v2 v1 v1");
+        assertThat(fixture.getLastDecision().getKind()).isEqualTo(DecisionRecord.Kind.PAGE);
+        assertThat(fixture.getLastDecision().getReason()).contains("'alice' was revoked");
     }
 
     @Test
@@ -266,6 +320,24 @@ class OrderControlTest {
     private RevertOrder createOrder(Command command, boolean hasCommand) {
         RevertOrder.Builder order = OrderBuilder.createOrder(fixture.getState(), command);
         return (hasCommand ? order : order.clearCommand()).build();
+    }
+
+    /** Applies {@code order} as the log does, and returns its rejection. */
+    private Optional<ApiException> applyEntry(RevertOrder order) {
+        DecisionStateMachine machine = new DecisionStateMachine(new DecisionStateMachine.Listener() {});
+        try {
+            ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+            StateCodec.writeState(fixture.getState(), snapshot);
+            machine.readSnapshot(new LogPosition(1, 1, 1), new ByteArrayInputStream(snapshot.toByteArray()))
+                    .run();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        Optional<ApiException> rejection = machine.apply(
+                new LogPosition(1, 1, 2),
+                OrderControl.createCommand(fixture.getState(), order).toByteString());
+        fixture.setState(machine.getState());
+        return rejection;
     }
 
     private void saveOrder(RevertOrder order) {

@@ -12,6 +12,9 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.StableIds;
+import dev.koru.protocol.wire.PromotionReport;
+import dev.koru.protocol.wire.PromotionReports;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.Revocations;
 import dev.koru.protocol.wire.SigningKey;
@@ -21,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -185,6 +189,28 @@ class RecoveryControlTest {
         saveOrder(order);
 
         assertAll(() -> assertThat(fixture.formatDesiredModels()).isEqualTo("v2 v2 v2 - - - - -"));
+    }
+
+    /** The order is issued at index 1, and names rollout 1. */
+    @ParameterizedTest
+    @CsvSource({"v2, 2, 9, v1 v2 v1", "v2, 1, 9, v1 v1 v1", "v2, 2, 1, v1 v1 v1", "v3, 2, 9, v1 v1 v1"})
+    void onlyALaterPromotionOfItsModelExemptsACohortFromAnOrder(
+            String model, long rolloutId, long index, String expectedModels) {
+        ControllerState backup = fixture.getState();
+        RevertOrder order = rollBackAndPromoteARetry();
+        fixture.setState(Generations.createRecoveredState(backup, Instant.EPOCH));
+        fixture.setBaseline("v2", 0, 1, 2);
+        fixture.applyCommand(command -> command.setRecordPromotions(PromotionReports.newBuilder()
+                .addReports(PromotionReport.newBuilder()
+                        .setStableCohortId(StableIds.getStableCohortId(
+                                backup.getInventory().getTable(), 1))
+                        .setDigest(model)
+                        .setRolloutId(rolloutId)
+                        .setStamp(backup.getStamp().toBuilder().setIndex(index)))));
+
+        saveOrder(order);
+
+        assertThat(fixture.formatDesiredModels()).startsWith(expectedModels);
     }
 
     /** Returns the order of the rollback. */

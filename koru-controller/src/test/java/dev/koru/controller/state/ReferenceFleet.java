@@ -1,6 +1,5 @@
 package dev.koru.controller.state;
 
-import java.util.function.Function;
 import dev.koru.api.rollout.RolloutState;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -77,7 +77,8 @@ final class ReferenceFleet {
         }
 
         boolean mayHaveCopied(Release release) {
-            return listLastKnownEntries().isEmpty() || copiedAfterRestore
+            return listLastKnownEntries().isEmpty()
+                    || copiedAfterRestore
                     || listLastKnownEntries().contains(new Entry(release.model, release));
         }
 
@@ -504,9 +505,11 @@ final class ReferenceFleet {
     }
 
     private Group inheritModels(Group empty, @Nullable Group source) {
-        Optional<Group> origin = Optional.ofNullable(source).filter(cohort -> !cohort.listLastKnownEntries().isEmpty());
+        Optional<Group> origin = Optional.ofNullable(source)
+                .filter(cohort -> !cohort.listLastKnownEntries().isEmpty());
         Optional<Group> copied = origin.filter(cohort -> cohort.task == empty.task)
-                .or(() -> findClassMajority(empty.task, Group::getKnownGood).or(() -> findClassMajority(empty.task, Group::getLastKnownGood))
+                .or(() -> findClassMajority(empty.task, Group::getKnownGood)
+                        .or(() -> findClassMajority(empty.task, Group::getLastKnownGood))
                         .filter(largest -> selectCohorts(cohortId -> countRobots(cohortId) > 0
                                         && cohorts.get(cohortId).site == empty.site
                                         && cohorts.get(cohortId).revoked.contains(largest.getLastKnownGood()))
@@ -535,8 +538,8 @@ final class ReferenceFleet {
         return members.stream()
                 .filter(cohortId -> !knownGood.apply(cohorts.get(cohortId)).isEmpty()
                         && 2
-                                        * robotCounter.applyAsInt(other -> knownGood.apply(other)
-                                                .equals(knownGood.apply(cohorts.get(cohortId))))
+                                        * robotCounter.applyAsInt(other ->
+                                                knownGood.apply(other).equals(knownGood.apply(cohorts.get(cohortId))))
                                 > robotCounter.applyAsInt(other -> true))
                 .max(Comparator.comparingInt(this::countRobots))
                 .map(cohorts::get);

@@ -52,13 +52,16 @@ final class EventTimes {
         // The forced recovery of a partition can lower its counts.
         timesByNumber.tailMap(row.getRawCount() + row.getStaleCount(), false).clear();
         for (CountUpdate.EventTime time : row.getEventTimesList()) {
-            timesByNumber.put(time.getEventNumber(), new Time(time.getOccurredMillis() + clockOffsetMillis, time.getOccurredMillis(), version));
+            timesByNumber.put(
+                    time.getEventNumber(),
+                    new Time(time.getOccurredMillis() + clockOffsetMillis, time.getOccurredMillis(), version));
         }
         retainNewest(row.getRetainedTimeCount());
     }
 
     void shiftClock(long shiftMillis) {
-        timesByNumber.replaceAll((number, time) -> new Time(time.occurredMillis() + shiftMillis, time.logMillis(), time.version()));
+        timesByNumber.replaceAll(
+                (number, time) -> new Time(time.occurredMillis() + shiftMillis, time.logMillis(), time.version()));
     }
 
     private void retainNewest(int entryCount) {

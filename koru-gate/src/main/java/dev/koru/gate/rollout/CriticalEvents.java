@@ -1,6 +1,5 @@
 package dev.koru.gate.rollout;
 
-import java.util.Collections;
 import dev.koru.gate.count.ModelCounts;
 import dev.koru.gate.proto.CriticalEventsRecord;
 import dev.koru.gate.proto.GateSpec;
@@ -8,6 +7,7 @@ import dev.koru.gate.proto.StageRecord;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.Scope;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -119,15 +119,19 @@ final class CriticalEvents {
      *
      * @param restarted whether they can include counted events, which a recovered log has with the same times
      */
-    private void addEvents(CriticalEventsRecord.Builder next, int cohort, Map<Long, Long> countsByLogTime, boolean restarted) {
+    private void addEvents(
+            CriticalEventsRecord.Builder next, int cohort, Map<Long, Long> countsByLogTime, boolean restarted) {
         long previousCount = record.getEventCountsOrDefault(cohort, 0);
         CriticalEventsRecord.LogTimes.Builder times =
-                record.getEventLogTimesOrDefault(cohort, CriticalEventsRecord.LogTimes.getDefaultInstance()).toBuilder();
+                record
+                        .getEventLogTimesOrDefault(cohort, CriticalEventsRecord.LogTimes.getDefaultInstance())
+                        .toBuilder();
         // Any event can be one that was counted without a time.
         long undatedCount = restarted ? previousCount - times.getLogMillisCount() : 0;
         if (restarted) {
             times.getLogMillisList()
-                    .forEach(logMillis -> countsByLogTime.computeIfPresent(logMillis, (key, count) -> count > 1 ? count - 1 : null));
+                    .forEach(logMillis ->
+                            countsByLogTime.computeIfPresent(logMillis, (key, count) -> count > 1 ? count - 1 : null));
         }
         long addedCount = 0;
         for (Map.Entry<Long, Long> entry : countsByLogTime.entrySet()) {

@@ -1,12 +1,11 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.CriticalMetrics;
 import static dev.koru.gate.rollout.SimulatedFleet.CANDIDATE_MODEL_ID;
 import static dev.koru.gate.rollout.SimulatedFleet.COLLISION;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.gate.count.CountedCohort;
+import dev.koru.gate.count.CriticalMetrics;
 import dev.koru.gate.count.FleetCounts;
 import dev.koru.gate.count.PartitionCounter;
 import dev.koru.gate.proto.GateSpec;
@@ -17,8 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Events that arrive together: from before the rollout (e), from its stages (s) and from its watch (w). */
 class CriticalEventsTest {

@@ -22,6 +22,7 @@ import dev.koru.api.report.SplitRequest;
 import dev.koru.api.report.StoredReport;
 import dev.koru.api.report.TotalsQuery;
 import dev.koru.api.rollout.DecisionKind;
+import dev.koru.api.rollout.RetryRequest;
 import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutProgress;
 import dev.koru.controller.Controller;
@@ -43,6 +44,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores a backup under production agents, which may have seen later decisions. */
@@ -75,6 +77,34 @@ class RestoreTest {
         assertThatThrownBy(() -> client.mutate((api, context) ->
                         api.models().setBaseline(context, model.getName(), BaselineRequest.of(Selector.ALL, true))))
                 .hasMessageContaining("revoked");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void orderOfAParkedRobotKeepsTheFleetOnALostRetry(boolean backupHasRollout, boolean followsBaseline)
+            throws IOException {
+        byte[] earlyBackup = createBackup();
+        VirtualModel model = operator.startRollout(false);
+        byte[] backup = backupHasRollout ? createBackup() : earlyBackup;
+        operator.promoteActiveRollout();
+        runSeconds(20);
+        rollBack(model);
+        fleet.robots().get(0).getRobot().setLinkUp(false);
+        client.mutate((api, context) ->
+                api.rollouts().retryRollout(context, model.getName(), new RetryRequest("retry", null, null)));
+        operator.promoteActiveRollout();
+        runSeconds(20);
+        restoreBackup(backup, true);
+        operator.registerModel(model);
+
+        fleet.robots().get(0).getRobot().setLinkUp(!followsBaseline);
+        runSeconds(30);
+        client.mutate((api, context) ->
+                api.models().setBaseline(context, model.getName(), BaselineRequest.of(Selector.ALL, true)));
+        fleet.robots().get(0).getRobot().setLinkUp(true);
+        runSeconds(60);
+
+        assertThat(fleet.robots()).allMatch(robot -> robot.isRunning(model.getDigest()));
     }
 
     @Test

@@ -1,0 +1,87 @@
+package dev.koru.controller.state;
+
+import dev.koru.controller.proto.Command;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.ControllerStateOrBuilder;
+import dev.koru.controller.proto.RollBack;
+import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.protocol.StableIds;
+import dev.koru.protocol.Stamps;
+import dev.koru.protocol.wire.PromotionReport;
+import dev.koru.protocol.wire.PromotionReports;
+import dev.koru.protocol.wire.RevertOrder;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The promotions that a restore has lost and that robots have reported, at most one per cohort. They assign no model. They
+ * only keep an earlier order from undoing the retry that followed it. Needs feature level 5.
+ */
+public final class ReportedPromotions {
+    private ReportedPromotions() {}
+
+    /** Returns the command that saves {@code reports}, unless {@code state} needs none of them. */
+    public static Optional<Command> createCommand(ControllerState state, PromotionReports reports) {
+        return Optional.of(selectNewReports(state, reports))
+                .filter(selected -> selected.getReportsCount() > 0)
+                .map(selected -> Commands.createCommand(Commands.SYSTEM_ACTOR)
+                        .setRecordPromotions(selected)
+                        .build());
+    }
+
+    static void recordReports(ControllerState.Builder state, PromotionReports reports) {
+        selectNewReports(state, reports)
+                .getReportsList()
+                .forEach(report -> state.putReportedPromotions(report.getStableCohortId(), report));
+    }
+
+    /** Returns the cohorts that had the model of the rollback {@code order} from another rollout, after the order was issued. */
+    static BitSet findRetriedCohorts(ControllerStateOrBuilder state, RevertOrder order) {
+        if (order.getRolloutId() == 0 || order.getIssueIndex() == 0) {
+            return new BitSet();
+        }
+        return Cohorts.toSet(StableIds.findCohortIds(
+                state.getInventory().getTable(),
+                state.getReportedPromotionsMap().values().stream()
+                        .filter(report -> report.getDigest().equals(order.getDigest())
+                                && report.getRolloutId() != order.getRolloutId()
+                                && report.getStamp().getGeneration() == order.getGeneration()
+                                && report.getStamp().getIndex() > order.getIssueIndex())
+                        .map(PromotionReport::getStableCohortId)
+                        .toList()));
+    }
+
+    /** Returns {@code rollback} without the retried cohorts of its {@code order}, or empty if it has no others. */
+    static Optional<RollBack> omitRetriedCohorts(ControllerState state, RollBack rollback, RevertOrder order) {
+        BitSet retried = findRetriedCohorts(state, order);
+        if (retried.isEmpty()) {
+            return Optional.of(rollback);
+        }
+        BitSet requested = rollback.getCohortIdsCount() == 0
+                ? RollbackControl.findReceivingCohorts(state, Rollouts.getRollout(state, rollback.getRollout()))
+                : Cohorts.toSet(rollback.getCohortIdsList());
+        return requested.intersects(retried)
+                ? RollbackScope.replaceCohorts(rollback, Cohorts.toList(Cohorts.subtract(requested, retried)))
+                : Optional.of(rollback);
+    }
+
+    private static PromotionReports selectNewReports(ControllerStateOrBuilder state, PromotionReports reports) {
+        Set<Long> knownRolloutIds =
+                state.getRolloutsList().stream().map(RolloutRecord::getId).collect(Collectors.toSet());
+        return PromotionReports.newBuilder()
+                .addAllReports(reports.getReportsList().stream()
+                        .filter(report -> !knownRolloutIds.contains(report.getRolloutId())
+                                && report.getStamp().getGeneration()
+                                        < state.getStamp().getGeneration()
+                                && Stamps.isOlder(
+                                        state.getReportedPromotionsOrDefault(
+                                                        report.getStableCohortId(),
+                                                        PromotionReport.getDefaultInstance())
+                                                .getStamp(),
+                                        report.getStamp()))
+                        .toList())
+                .build();
+    }
+}
