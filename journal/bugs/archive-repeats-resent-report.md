@@ -13,3 +13,8 @@
 **Cost.** An export decodes the segments that a recovery has superseded even if they are outside its window. After a rebuild or a recovery from an empty disk, those are all earlier ones.
 
 **Remains.** The cluster's own exports. `ReplicaRecoveryTest.reportThatIsResentAfterARecoveryIsInOneExportWindow` is the expected failure.
+
+**Why no fix exists.** Take two histories. In one, the lost majority stored a report and exported it, and the robot got no acknowledgement. In the other, the report
+never arrived. The survivor and the robot have the same state in both, and the robot sends the report again. The next window must omit it in the first history, and
+contain it in the second. Only exporting what every replica has would exclude the first. That refuses all exports while one node is down, and does not help a recovery from an empty disk.
+A consumer can remove the repetition by robot, boot id and sequence number.

@@ -33,6 +33,9 @@ public final class PartitionCounter {
     /** A flag: the agent's previous run ended on the summary's model without {@link #STOPPED}. */
     public static final int UNCLEAN_RESTART = 4;
 
+    /** A flag: the reports arrived long before this summary of them, so it does not show that the robot still reports. */
+    public static final int DEFERRED = 8;
+
     /** The counter of a failure metric's attempts has the metric's name and this suffix. */
     public static final String ATTEMPTS_SUFFIX = "_attempts";
 
@@ -99,7 +102,7 @@ public final class PartitionCounter {
      * Counts one summary, of any age and in any order. Several events of a metric in it are one incident.
      *
      * @param endMillis the end of the interval that the summary covers
-     * @param flags any of {@link #CRASHED}, {@link #STOPPED} and {@link #UNCLEAN_RESTART}
+     * @param flags any of {@link #CRASHED}, {@link #STOPPED}, {@link #UNCLEAN_RESTART} and {@link #DEFERRED}
      * @return false if the summary was ignored because its robot is unknown
      */
     public boolean addSummary(
@@ -386,7 +389,7 @@ public final class PartitionCounter {
     }
 
     private void updateRobotState(TrackedRobot robot, boolean working, int flags) {
-        if (summaryEndMillis < robot.lastSummaryMillis || !isSummaryCurrent()) {
+        if (summaryEndMillis < robot.lastSummaryMillis || !isSummaryCurrent() || (flags & DEFERRED) != 0) {
             return;
         }
         robot.lastSummaryMillis = summaryEndMillis;

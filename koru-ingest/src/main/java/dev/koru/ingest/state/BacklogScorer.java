@@ -1,5 +1,7 @@
 package dev.koru.ingest.state;
 
+import dev.koru.ingest.encoding.RangeSet;
+import java.util.List;
 import dev.koru.ingest.segment.EncodedBlock;
 import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.HealthReport;
@@ -14,6 +16,7 @@ final class BacklogScorer {
 
     private final EvidenceRecorder recorder;
     private final long minEndMillis;
+    private final int counterFlags;
     private int intervalMillis;
     private int workingMillis;
     private int pickAttemptCount;
@@ -21,14 +24,25 @@ final class BacklogScorer {
     /** By name index. */
     private final int[] counterSums = new int[MetricNames.MAX_COUNT];
 
-    /** {@code recorder} must have selected the source of the reports. None of them ended before {@code minEndMillis}. */
-    BacklogScorer(EvidenceRecorder recorder, long minEndMillis) {
+    /**
+     * {@code recorder} must have selected the source of the reports. None of them ended before {@code minEndMillis}. Each
+     * summary gets {@code counterFlags}.
+     */
+    BacklogScorer(EvidenceRecorder recorder, long minEndMillis, int counterFlags) {
+        this.counterFlags = counterFlags;
         this.minEndMillis = minEndMillis;
         this.recorder = recorder;
     }
 
+    /** Scores the reports of {@code block} whose sequence numbers are in {@code ranges}. */
+    void scoreRanges(EncodedBlock block, List<RangeSet.Range> ranges, long arrivalMillis) {
+        for (EncodedBlock part : BlockSplitter.splitBlock(block, block.isGap() ? List.of() : ranges, Long.MAX_VALUE)) {
+            scoreReports(part, arrivalMillis);
+        }
+    }
+
     /** A summary ends at each report that has an event, so every event keeps its time. */
-    void scoreReports(EncodedBlock block, long arrivalMillis) {
+    private void scoreReports(EncodedBlock block, long arrivalMillis) {
         long endMillis = arrivalMillis
                 - block.ageMillis()
                 - BlockTotals.sumReports(block.openCursor(), block.reportCount())
@@ -75,7 +89,7 @@ final class BacklogScorer {
                 last.safetyStopCount(),
                 last.pickFailureCount(),
                 pickAttemptCount,
-                0);
+                counterFlags);
         for (int nameIndex = 0; nameIndex < counterSums.length; nameIndex++) {
             if (counterSums[nameIndex] > 0) {
                 recorder.onCounter(nameIndex, counterSums[nameIndex]);

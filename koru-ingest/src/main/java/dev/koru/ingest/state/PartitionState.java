@@ -61,6 +61,7 @@ final class PartitionState {
     final PartitionCounter counter;
     final IncidentKeys incidentKeys;
     final SplitState splits;
+    final DeferredBlocks deferredBlocks;
     EventTally tally = new EventTally();
     RobotIncidents robotIncidents = new RobotIncidents();
 
@@ -98,6 +99,7 @@ final class PartitionState {
         incidentKeys = new IncidentKeys(snapshot);
         timelineClock = new TimelineClock(snapshot);
         splits = new SplitState(snapshot);
+        deferredBlocks = new DeferredBlocks(snapshot);
         featureLevel = Math.max(FeatureLevels.MIN_WRITTEN, snapshot.getFeatureLevel());
         metricTotals = new MetricTotals(snapshot);
         robots = new RobotTable(rows, this::hasFourthLevel);
@@ -174,6 +176,7 @@ final class PartitionState {
                 .setRobotCount(robotSnapshots.size());
         gateways.writeTo(builder);
         timelineClock.writeTo(builder);
+        deferredBlocks.writeTo(builder);
         MessageLite counterSnapshot = counter.createSnapshot();
         Consumer<PartitionSnapshot.Builder> keyWriter = incidentKeys.captureKeys();
         RobotIncidents incidents = robotIncidents.createCopy();

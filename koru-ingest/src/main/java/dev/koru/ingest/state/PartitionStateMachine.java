@@ -69,6 +69,7 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
         state.beginEntry(entry);
         advanceClock(Math.max(state.clockMillis, entry.getClockMillis()));
         ApplyResult result = change.applyTo(state);
+        state.deferredBlocks.scoreExpiredBlocks(state, state.clockMillis);
         if (state.splits.hasReceivedHandoff()) {
             state = state.splits.openHandoff();
         }

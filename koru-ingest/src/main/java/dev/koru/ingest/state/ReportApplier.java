@@ -1,5 +1,7 @@
 package dev.koru.ingest.state;
 
+import dev.koru.ingest.proto.PartitionSnapshot.DeferredBlock;
+import com.google.protobuf.ByteString;
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.segment.EncodedBlock;
 import dev.koru.ingest.segment.ReportStream;
@@ -142,20 +144,33 @@ final class ReportApplier {
     }
 
     /**
-     * The summaries of a late block may have expired. Those of a timely one are on their way, and only a failure loses them.
-     * The statistical tests can miss that second, but a critical event must count.
+     * The summaries of a late block may have expired. Those of a timely one are on their way, and only a failure loses them. A
+     * critical event does not wait for them.
      */
     private void scoreIfRequired(int row, EncodedBlock block) {
         int slot = slots[row];
         long bootId = columns.getLong(row, ReportColumn.BOOT_ID);
+        if (columns.getInt(row, ReportColumn.SCORABLE) == 0
+                || robotRows.isScored(slot, bootId, block.firstSequence(), block.getLastSequence())
+                || state.robots.getRobot(slot).hasUnmatchedSummaries(bootId)) {
+            return;
+        }
         boolean late = block.ageMillis() + columns.getInt(row, ReportColumn.SPAN_MILLIS) > getMaxTimelyAge(row);
-        CriticalEventFilter filter = criticalFilters.get(columns.getInt(row, ReportColumn.MODEL_INDEX));
-        if ((late || filter.hasMetrics())
-                && columns.getInt(row, ReportColumn.SCORABLE) != 0
-                && !robotRows.isScored(slot, bootId, block)
-                && (late || containsCriticalEvent(row, block))
-                && !state.robots.getRobot(slot).hasUnmatchedSummaries(bootId)) {
+        if (late || containsCriticalEvent(row, block)) {
             scoreBlock(row, readBlock(row, block.offset()), bootId);
+        } else if (state.hasFifthLevel() && !block.isGap()) {
+            state.deferredBlocks.addBlock(DeferredBlock.newBuilder()
+                    .setSlot(slot)
+                    .setBootId(bootId)
+                    .setModelId(batch.getModelIds(columns.getInt(row, ReportColumn.MODEL_INDEX)))
+                    .setFirstSequence(block.firstSequence())
+                    .setReportCount(block.reportCount())
+                    .setEndMillis(state.clockMillis - getMillisSinceArrival(row) - block.ageMillis())
+                    .setReports(ByteString.copyFrom(reports, block.offset(), block.sizeBytes()))
+                    .setMetricNames(metricNames
+                            .get(columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX))
+                            .encoded())
+                    .build());
         }
     }
 
@@ -169,10 +184,8 @@ final class ReportApplier {
                 robot.id,
                 batch.getModelIds(columns.getInt(row, ReportColumn.MODEL_INDEX)),
                 columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX));
-        for (EncodedBlock part : BlockSplitter.splitBlock(block, block.isGap() ? List.of() : ranges, Long.MAX_VALUE)) {
-            new BacklogScorer(recorder, minEndMillis)
-                    .scoreReports(part, state.clockMillis - getMillisSinceArrival(row));
-        }
+        new BacklogScorer(recorder, minEndMillis, 0)
+                .scoreRanges(block, ranges, state.clockMillis - getMillisSinceArrival(row));
     }
 
     /**

@@ -114,11 +114,11 @@ final class RobotRows {
         return get(slot, Field.CURRENT_BOOT_ID) == bootId && get(slot, Field.CONNECTION) != NEVER_CONNECTED;
     }
 
-    /** Returns true if the row alone shows that the gate has counted {@code block}. */
-    boolean isScored(int slot, long bootId, EncodedBlock block) {
+    /** Returns true if the row alone shows that the gate has counted these reports. */
+    boolean isScored(int slot, long bootId, long firstSequence, long lastSequence) {
         return isCurrentBoot(slot, bootId)
-                && block.firstSequence() >= get(slot, Field.SCORED_FIRST_SEQUENCE)
-                && block.getLastSequence() < get(slot, Field.SCORED_NEXT_SEQUENCE);
+                && firstSequence >= get(slot, Field.SCORED_FIRST_SEQUENCE)
+                && lastSequence < get(slot, Field.SCORED_NEXT_SEQUENCE);
     }
 
     boolean isTailBoot(int slot, long bootId) {

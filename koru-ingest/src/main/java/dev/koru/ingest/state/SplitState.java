@@ -55,6 +55,8 @@ public final class SplitState {
 
     ApplyResult splitParent(PartitionState state, PartitionSplit split) {
         if (outgoing == null && countPartitions(split) > partitionCount) {
+            // Otherwise both partitions would score them.
+            state.deferredBlocks.scoreExpiredBlocks(state, Long.MAX_VALUE);
             SnapshotWriter writer = state.captureWithoutReports();
             outgoing = new Handoff(split, () -> {
                 ByteString.Output output = ByteString.newOutput();

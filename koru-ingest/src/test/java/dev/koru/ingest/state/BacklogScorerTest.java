@@ -124,19 +124,23 @@ class BacklogScorerTest {
         assertThat(countEvents(TestFleet.COLLISION.getId())).isEqualTo(reportCount);
     }
 
-    @Test
-    void forgetsLostSummariesWhoseReportsAreStored() throws IOException {
+    /** From level 5, the reports wait until their summaries have expired. */
+    @ParameterizedTest
+    @CsvSource({"4, 0", "5, 15000"})
+    void forgetsLostSummariesWhoseReportsAreStored(int featureLevel, int elapsedMillis) throws IOException {
+        TestPartition replica = TestPartition.createAtLevel(featureLevel);
         int snapshotBytes = 0;
         for (int sequence = 1; sequence < 6000; sequence += 2) {
-            partition.applySummaries(1, createSummary(sequence, List.of(createReport(0, 0))));
-            partition.applyReports(createBlock(sequence, Collections.nCopies(2, createReport(0, 0)), 0));
+            replica.applySummaries(1, createSummary(sequence, List.of(createReport(0, 0))));
+            replica.applyReports(createBlock(sequence, Collections.nCopies(2, createReport(0, 0)), 0));
             if (sequence == 1) {
-                snapshotBytes = partition.writeSnapshot().length;
+                snapshotBytes = replica.writeSnapshot().length;
             }
         }
+        replica.clockMillis += elapsedMillis;
 
-        partition.readReports();
-        assertThat(partition.writeSnapshot().length).isLessThan(snapshotBytes + 2000);
+        replica.readReports();
+        assertThat(replica.writeSnapshot().length).isLessThan(snapshotBytes + 2000);
     }
 
     @Test
@@ -152,15 +156,76 @@ class BacklogScorerTest {
         assertThat(replica.countScoredEvents()).isEqualTo(1);
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void scoresTimelyReportWhoseSummaryNeverArrives() {
-        partition.applyReports(createBlock(1, List.of(new HealthReport(1000, true, 1, 0, 0, 0, 0)), 0));
-        partition.clockMillis += 20_000;
-        partition.applySummaries(1, createSummary(2, List.of(createReport(0, 0))));
+    @ParameterizedTest
+    @CsvSource({"4, 0", "5, 1"})
+    void scoresTimelyReportWhoseSummaryNeverArrives(int featureLevel, int expectedCount) {
+        TestPartition replica = TestPartition.createAtLevel(featureLevel);
+        replica.applyReports(createBlock(1, List.of(createReport(1, 0)), 0));
+        replica.clockMillis += 20_000;
+        replica.applySummaries(1, createSummary(2, List.of(createReport(0, 0))));
 
-        long eventCount = countEvents(BuiltInMetrics.STUCK);
-        assertAll(() -> assertThat(eventCount).isEqualTo(1));
+        assertThat(replica.countScoredEvents()).isEqualTo(expectedCount);
+    }
+
+    /** A summary has three reports and a block has two. A quarter of the summaries are lost, and some are over 15 s late. */
+    @RepeatedTest(30)
+    void scoresEachTimelyReportOnceInAnyOrderOfTheLanes(RepetitionInfo repetition) throws IOException {
+        Random random = new Random(repetition.getCurrentRepetition());
+        List<HealthReport> reports = Collections.nCopies(
+                60,
+                new HealthReport(1000, true, 1, 0, 0, 0, 0).withReadings(List.of(MetricReading.ofCount("parcels", 1))));
+        int maxLagCount = 1 + random.nextInt(40);
+        int summaryIndex = 0;
+        for (int blockIndex = 0; blockIndex < reports.size(); blockIndex += 2) {
+            partition.clockMillis += 2000;
+            partition.applyReports(createBlock(1 + blockIndex, reports.subList(0, 2), 0));
+            for (; summaryIndex + 3 <= blockIndex + 2 - random.nextInt(maxLagCount); summaryIndex += 3) {
+                SummaryRow.Builder summary = createSummary(1 + summaryIndex, reports.subList(0, 3));
+                summary.getSummariesBuilder(0).setStuckCount(3);
+                if (random.nextInt(4) > 0) {
+                    partition.applySummaries(1, summary);
+                }
+            }
+            if (random.nextInt(5) == 0) {
+                partition.restartFromSnapshot();
+            }
+        }
+        partition.clockMillis += 15_000;
+        partition.applySummaries(1);
+
+        assertThat(countEvents(BuiltInMetrics.STUCK)).isEqualTo(60);
+        assertThat(getCohort().getSums().getNumerator(PARCELS_ID)).isEqualTo(60);
+    }
+
+    @Test
+    void summaryThatFollowsItsReportsKeepsItsMeasuredValues() {
+        List<HealthReport> reports =
+                List.of(createReport(0, 0).withReadings(List.of(MetricReading.ofValue("cycle_time", 4))));
+        partition.applyReports(createBlock(1, reports, 0));
+        partition.clockMillis += 14_000;
+        partition.applySummaries(1);
+
+        partition.applySummaries(1, createSummary(1, reports));
+
+        assertThat(getCohort().getSums().getNumerator(TestFleet.CYCLE_TIME.getId()))
+                .isEqualTo(4);
+    }
+
+    @Test
+    void robotWhoseLastSummaryIsLostFallsSilentOnce() {
+        for (int second = 1; second <= 90; second++) {
+            partition.clockMillis += 1000;
+            if (second < 40) {
+                partition.applySummaries(1, createSummary(second, List.of(createReport(0, 0))));
+            } else {
+                partition.applySummaries(1);
+            }
+            if (second <= 40) {
+                partition.applyReports(createBlock(second, List.of(createReport(0, 0)), 0));
+            }
+        }
+
+        assertThat(countEvents(BuiltInMetrics.SILENCE)).isEqualTo(1);
     }
 
     @Test

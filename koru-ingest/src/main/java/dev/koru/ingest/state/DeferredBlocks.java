@@ -1,0 +1,78 @@
+package dev.koru.ingest.state;
+
+import dev.koru.gate.count.PartitionCounter;
+import dev.koru.ingest.encoding.RangeSet;
+import dev.koru.ingest.proto.PartitionSnapshot;
+import dev.koru.ingest.proto.PartitionSnapshot.DeferredBlock;
+import dev.koru.ingest.segment.EncodedBlock;
+import dev.koru.protocol.report.MetricNames;
+import dev.koru.protocol.report.RobotLimits;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * The timely blocks that were stored before their summaries arrived, from feature level 5. A summary is preferred, because
+ * only it has the measured values. Once it has expired, the gate gets the block's reports instead.
+ */
+final class DeferredBlocks {
+    /** Further blocks rely on their summaries alone. */
+    private static final long MAX_BYTES = 16 << 20;
+
+    private static final int OVERHEAD_BYTES = 128;
+
+    private final Queue<DeferredBlock> blocks = new ArrayDeque<>();
+    private long sizeBytes;
+
+    DeferredBlocks(PartitionSnapshot snapshot) {
+        snapshot.getDeferredBlocksList().forEach(this::addBlock);
+    }
+
+    void addBlock(DeferredBlock block) {
+        if (sizeBytes < MAX_BYTES) {
+            blocks.add(block);
+            sizeBytes += getSizeBytes(block);
+        }
+    }
+
+    /** Scores the unscored reports of the oldest blocks, while their summaries have expired by {@code nowMillis}. */
+    void scoreExpiredBlocks(PartitionState state, long nowMillis) {
+        while (!blocks.isEmpty()) {
+            DeferredBlock block = blocks.element();
+            long lastSequence = block.getFirstSequence() + block.getReportCount() - 1;
+            if (!state.robots.rows.isScored(
+                    block.getSlot(), block.getBootId(), block.getFirstSequence(), lastSequence)) {
+                if (block.getEndMillis() > nowMillis - RobotLimits.SUMMARY_EXPIRY_MILLIS) {
+                    return;
+                }
+                scoreBlock(state, block, new RangeSet.Range(block.getFirstSequence(), lastSequence));
+            }
+            sizeBytes -= getSizeBytes(blocks.remove());
+        }
+    }
+
+    void writeTo(PartitionSnapshot.Builder snapshot) {
+        snapshot.addAllDeferredBlocks(blocks);
+    }
+
+    private static void scoreBlock(PartitionState state, DeferredBlock block, RangeSet.Range range) {
+        RobotState robot = state.robots.getRobotForChange(block.getSlot());
+        if (robot.id == RobotState.NO_ID) {
+            return;
+        }
+        EvidenceRecorder recorder =
+                new EvidenceRecorder(state, List.of(MetricNames.parseNames(block.getMetricNames())));
+        recorder.selectSource(robot.slot, robot.id, block.getModelId(), 0);
+        new BacklogScorer(recorder, Long.MIN_VALUE, PartitionCounter.DEFERRED)
+                .scoreRanges(
+                        new EncodedBlock(block.getFirstSequence(), block.getReportCount(), 0, block.getReports()),
+                        robot.markScored(block.getBootId(), range),
+                        block.getEndMillis());
+    }
+
+    private static long getSizeBytes(DeferredBlock block) {
+        return (long) OVERHEAD_BYTES
+                + block.getReports().size()
+                + block.getMetricNames().size();
+    }
+}
