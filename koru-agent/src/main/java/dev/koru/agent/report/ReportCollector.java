@@ -1,5 +1,6 @@
 package dev.koru.agent.report;
 
+import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import dev.koru.agent.storage.SpoolBlock;
 import dev.koru.protocol.TokenBucket;
@@ -28,15 +29,24 @@ public final class ReportCollector {
     /** The rate of summaries that close because their names are full. It leaves room for the others in the sender's limit. */
     private static final int MAX_OVERFLOWS_PER_SECOND = 8;
 
+    /** With the wait for the sender's rate limits, a full summary is sent within one summary period. */
+    private static final int FULL_SUMMARY_TIMEOUT_MILLIS = 800;
+
+    /** A summary whose names are full. It covers no further report, but takes later measured values of its names. */
+    private record FullSummary(Summary.Builder summary, MetricSummaryWriter metricWriter, long endMillis) {}
+
     private final EventLoop eventLoop;
     private final TokenBucket overflowLimiter;
     private final ReportSpool spool;
     private final FrameSender sender;
     private final BlockBuilder blockBuilder;
-    private final MetricSummaryWriter metricWriter;
+    private final RandomGenerator samplingRandom;
+    private final List<FullSummary> fullSummaries = new ArrayList<>(0);
     private final DeadlineTimer closeTimer;
+    private final DeadlineTimer fullSummaryTimer;
     private final Summary.Builder summary = Summary.newBuilder();
     private final long[] lastEventMillis = new long[EVENT_KIND_COUNT];
+    private MetricSummaryWriter metricWriter;
     private SpoolBlock.Site site = SpoolBlock.Site.UNKNOWN;
     private long modelId;
     private long lastReportMillis;
@@ -53,8 +63,10 @@ public final class ReportCollector {
                 new TokenBucket(MAX_OVERFLOWS_PER_SECOND, 8 * MAX_OVERFLOWS_PER_SECOND, eventLoop.getTimeMillis());
         blockBuilder = new BlockBuilder(bootId);
         // Sampling needs no cryptographic generator.
-        metricWriter = new MetricSummaryWriter(new SplittableRandom(random.nextLong()));
+        samplingRandom = new SplittableRandom(random.nextLong());
+        metricWriter = new MetricSummaryWriter(samplingRandom);
         closeTimer = new DeadlineTimer(eventLoop, this::closeSummary);
+        fullSummaryTimer = new DeadlineTimer(eventLoop, this::closeSummary);
         Arrays.fill(lastEventMillis, eventLoop.getTimeMillis() - QUIET_PERIOD_MILLIS);
     }
 
@@ -62,13 +74,15 @@ public final class ReportCollector {
         if (summary.getIntervalMillis() + report.intervalMillis() > RobotLimits.MAX_INTERVAL_MILLIS) {
             closeSummary();
         }
-        if (!metricWriter.canKeepReadings(report)
-                && (overflowLimiter.tryAcquire(1, eventLoop.getTimeMillis()) || !metricWriter.canKeepEvents(report))) {
-            queueSummary();
+        HealthReport remainder = fullSummaries.isEmpty() ? report : mergeIntoFullSummaries(report);
+        if (!metricWriter.canKeepReadings(remainder)
+                && (overflowLimiter.tryAcquire(1, eventLoop.getTimeMillis())
+                        || !metricWriter.canKeepEvents(remainder))) {
+            holdFullSummary();
         }
         lastReportMillis = endMillis;
         addRawReport(report, lastReportMillis);
-        foldReport(report);
+        foldReport(remainder);
         unsentIntervalMillis += report.intervalMillis();
         boolean nextReportOverflows = unsentIntervalMillis + report.intervalMillis() > sender.getSummaryPeriodMillis();
         if (recordEvents(report)) {
@@ -168,13 +182,53 @@ public final class ReportCollector {
     }
 
     private void queueSummary() {
+        fullSummaryTimer.cancel();
+        while (!fullSummaries.isEmpty()) {
+            queueOldestFullSummary();
+        }
         if (summaryOpen) {
             summaryOpen = false;
             sealBlock();
-            metricWriter.drainInto(summary);
-            sender.addSummary(summary.setSiteId(site.id()).setModelId(modelId), lastReportMillis);
+            sendSummary(summary, metricWriter, lastReportMillis);
             summary.clear();
         }
+    }
+
+    private void holdFullSummary() {
+        if (fullSummaries.isEmpty()) {
+            fullSummaryTimer.setDeadline(lastReportMillis + FULL_SUMMARY_TIMEOUT_MILLIS);
+        } else if (fullSummaries.size() == MAX_OVERFLOWS_PER_SECOND) {
+            queueOldestFullSummary();
+        }
+        summaryOpen = false;
+        sealBlock();
+        fullSummaries.add(new FullSummary(summary.clone(), metricWriter, lastReportMillis));
+        summary.clear();
+        metricWriter = new MetricSummaryWriter(samplingRandom);
+    }
+
+    private void queueOldestFullSummary() {
+        FullSummary oldest = fullSummaries.remove(0);
+        sendSummary(oldest.summary(), oldest.metricWriter(), oldest.endMillis());
+    }
+
+    private void sendSummary(Summary.Builder finished, MetricSummaryWriter writer, long endMillis) {
+        writer.drainInto(finished);
+        sender.addSummary(finished.setSiteId(site.id()).setModelId(modelId), endMillis);
+    }
+
+    /** Returns {@code report} without the merged readings. An event stays with its report, by which the cluster deduplicates it. */
+    private HealthReport mergeIntoFullSummaries(HealthReport report) {
+        List<MetricReading> remaining = new ArrayList<>();
+        for (MetricReading reading : report.readings()) {
+            boolean isEvent = reading.isCounter() && reading.value() > 0;
+            if (isEvent
+                    || fullSummaries.stream()
+                            .noneMatch(full -> full.metricWriter().tryMergeReading(reading))) {
+                remaining.add(reading);
+            }
+        }
+        return report.withReadings(remaining);
     }
 
     private void addRawReport(HealthReport report, long endMillis) {

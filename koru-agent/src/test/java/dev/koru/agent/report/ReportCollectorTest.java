@@ -98,15 +98,15 @@ class ReportCollectorTest {
         summaries.forEach(this::checkSummary);
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void alternatingNamesLoseNoMeasuredValue() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 7})
+    void alternatingNamesLoseNoMeasuredValue(int familyCount) {
         int reportCount = 500;
         for (int index = 0; index < reportCount; index++) {
             simulation.runFor(Duration.ofMillis(20));
             submitReport(
                     20,
-                    createReadings(index % 2, 0).stream()
+                    createReadings(index % familyCount, 0).stream()
                             .map(reading -> MetricReading.ofValue(reading.name(), 1))
                             .toList());
         }
@@ -116,7 +116,7 @@ class ReportCollectorTest {
         int valueCount =
                 summaries.stream().mapToInt(ReportCollectorTest::countValues).sum();
 
-        assertAll(() -> assertThat(valueCount).isEqualTo(reportCount * FAMILY_SIZE));
+        assertThat(valueCount).isEqualTo(reportCount * FAMILY_SIZE);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.koru.protocol.report;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import dev.koru.protocol.wire.Summary;
 import java.nio.ByteBuffer;
@@ -46,10 +47,21 @@ public final class MetricSummaryWriter {
             accumulators.removeIf(accumulator -> names.findIndex(accumulator.name) < 0);
         }
         for (MetricReading reading : report.readings()) {
-            if (names.findIndex(reading.name()) >= 0) {
-                findOrAddAccumulator(reading).addReading(reading.value());
+            if (names.findIndex(reading.name()) >= 0 && !tryMergeReading(reading)) {
+                Accumulator added = new Accumulator(reading.name(), reading.isCounter());
+                added.addReading(reading.value());
+                accumulators.add(added);
             }
         }
+    }
+
+    /** Adds {@code reading} if there has been one of its name and kind since the last drain. Returns whether it did. */
+    public boolean tryMergeReading(MetricReading reading) {
+        Accumulator accumulator = findAccumulator(reading);
+        if (accumulator != null) {
+            accumulator.addReading(reading.value());
+        }
+        return accumulator != null;
     }
 
     /** Moves the readings since the last call into {@code summary}. */
@@ -83,15 +95,13 @@ public final class MetricSummaryWriter {
                         .map(MetricReading::name));
     }
 
-    private Accumulator findOrAddAccumulator(MetricReading reading) {
+    private @Nullable Accumulator findAccumulator(MetricReading reading) {
         for (Accumulator accumulator : accumulators) {
             if (accumulator.isCounter == reading.isCounter() && accumulator.name.equals(reading.name())) {
                 return accumulator;
             }
         }
-        Accumulator added = new Accumulator(reading.name(), reading.isCounter());
-        accumulators.add(added);
-        return added;
+        return null;
     }
 
     private final class Accumulator {
