@@ -16,5 +16,11 @@ three given attempts of a good model look like that with a probability of at mos
 
 **Cost.** One more run of `activate` in each attempt of such a hook. The gate learns of the failure about 30 s later than with exit code 75.
 
-**Remains.** A hook that misses most deadlines of both models, and declines with the code of its failures, gives the same results for a good and a failing model.
-`HookSwitchTest.thirdLateFailureInARowCountsIfTheHookMissesEveryDeadline` is the expected failure.
+**Second fix.** A hook that missed most deadlines never met three in a row for the known-good model, and still hid the failure. The agent now also
+counts all attempts since the new model's last success in which only the known-good model succeeded, and reports the eighth. If both models meet a deadline
+with probability q, the known-good one gets the next success with probability (1 - q) / (2 - q), so a good model gets there with at most 1 in 256, however long it takes.
+
+**Test.** `HookSwitchTest.eighthDeadlineThatOnlyTheFallbackMeetsCountsAsAFailure`. It replaces the expected failure, whose hook missed *every* deadline.
+Such a hook never loads the model, good or bad, so there is no failure to report. The stage holds, because its canaries do not reach the candidate.
+
+**Cost.** With the backoff of up to 640 s, a hook that meets one deadline in four needs about five hours. The model does not run on that robot meanwhile.

@@ -50,6 +50,9 @@ public final class HookControlProcess extends LocalControlProcess {
     /** Consecutive late failures that count although the hook declines with their code, if the fallback met as many deadlines. */
     private static final int MIN_LATE_FAILURE_COUNT = 3;
 
+    /** The same if the fallback missed deadlines in between. A good model reaches it with a probability of at most 2^-8. */
+    private static final int MIN_TOTAL_LATE_FAILURE_COUNT = 8;
+
     /**
      * An exit of {@code activate} after its grant deadline, with a code that the hook may use to decline a switch.
      *
@@ -90,6 +93,7 @@ public final class HookControlProcess extends LocalControlProcess {
     private @Nullable LateFailure lateFailure;
     private @Nullable String lateFailureDigest;
     private int lateFailureCount;
+    private int totalLateFailureCount;
     private long declinedGrantDeadlineMillis = Long.MIN_VALUE;
 
     /** The switch to {@link #selectedDigest} has not started. */
@@ -297,7 +301,7 @@ public final class HookControlProcess extends LocalControlProcess {
                 forgetRunningModel();
             } else {
                 if (granted) {
-                    lateFailureCount = 0;
+                    lateFailureDigest = null;
                 }
                 completeSwitch();
                 if (verifyAfterwards) {
@@ -355,14 +359,19 @@ public final class HookControlProcess extends LocalControlProcess {
 
     /** A hook that waits for a safe point misses the deadlines of both models equally often. */
     private void finishComparison(LateFailure failure, boolean fallbackMetDeadline) {
-        int previousCount = failure.digest().equals(lateFailureDigest) ? lateFailureCount : 0;
-        lateFailureDigest = failure.digest();
-        lateFailureCount = fallbackMetDeadline ? previousCount + 1 : 0;
-        if (lateFailureCount >= MIN_LATE_FAILURE_COUNT) {
+        if (!failure.digest().equals(lateFailureDigest)) {
+            lateFailureDigest = failure.digest();
+            lateFailureCount = 0;
+            totalLateFailureCount = 0;
+        }
+        lateFailureCount = fallbackMetDeadline ? lateFailureCount + 1 : 0;
+        totalLateFailureCount += fallbackMetDeadline ? 1 : 0;
+        if (lateFailureCount >= MIN_LATE_FAILURE_COUNT
+                || (fallbackMetDeadline && totalLateFailureCount >= MIN_TOTAL_LATE_FAILURE_COUNT)) {
             reportFailure(failure.digest());
         } else {
             LOG.warn(
-                    "activate declines a late switch with exit code {} instead of {}, so the gate learns late or never"
+                    "activate declines a late switch with exit code {} instead of {}, so the gate learns late"
                             + " of a model that fails with this code after {}",
                     failure.exitCode(),
                     DECLINED_EXIT_CODE,

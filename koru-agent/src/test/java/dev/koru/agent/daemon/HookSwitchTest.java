@@ -50,6 +50,9 @@ class HookSwitchTest implements ControlProcess.Listener {
             await() { until [[ -e $1 ]]; do sleep 0.02; done; }
             """;
 
+    private static final String TIMELY_HOOK = "[[ $KORU_GRANT_DEADLINE_MILLIS != $(<expired) ]] || exit 1; switch";
+    private static final String LATE_HOOK = "[[ -z $KORU_GRANT_DEADLINE_MILLIS ]] || exit 1; switch";
+
     private final List<String> events = new CopyOnWriteArrayList<>();
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -229,29 +232,31 @@ class HookSwitchTest implements ControlProcess.Listener {
 
     @Test
     void thirdLateFailureInARowCountsIfTheFallbackMeetsItsDeadlines() throws Exception {
-        String timelyHook = "[[ $KORU_GRANT_DEADLINE_MILLIS != $(<expired) ]] || exit 1; switch";
-        String lateHook = "[[ -z $KORU_GRANT_DEADLINE_MILLIS ]] || exit 1; switch";
         runModel("good");
-        for (String fallbackHook : List.of(timelyHook, lateHook, timelyHook, timelyHook)) {
+        for (String fallbackHook : List.of(TIMELY_HOOK, LATE_HOOK, TIMELY_HOOK, TIMELY_HOOK)) {
             failAfterGrantDeadline(fallbackHook);
             assertThat(events).doesNotContain("failed new");
         }
 
-        failAfterGrantDeadline(timelyHook);
+        failAfterGrantDeadline(TIMELY_HOOK);
 
         assertThat(events).contains("failed new");
     }
 
+    /** The hook meets every second deadline, so it never meets three in a row. */
     @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void thirdLateFailureInARowCountsIfTheHookMissesEveryDeadline() throws Exception {
+    @Timeout(300)
+    void eighthDeadlineThatOnlyTheFallbackMeetsCountsAsAFailure() throws Exception {
         runModel("good");
 
-        for (int attempt = 0; attempt < 3; attempt++) {
-            failAfterGrantDeadline("[[ -z $KORU_GRANT_DEADLINE_MILLIS ]] || exit 1; switch");
+        for (int attempt = 0; attempt < 8; attempt++) {
+            assertThat(events).doesNotContain("failed new");
+            failAfterGrantDeadline(LATE_HOOK);
+            assertThat(events).doesNotContain("failed new");
+            failAfterGrantDeadline(TIMELY_HOOK);
         }
 
-        assertAll(() -> assertThat(events).contains("failed new"));
+        assertThat(events).contains("failed new");
     }
 
     /** {@code activate} saves the deadline of the candidate in the file {@code expired}, and exits with 1 after it. */
