@@ -186,11 +186,12 @@ final class ReportForwarder {
                 .build();
     }
 
-    /** A signal covers no time and no report, so it does not show that the control process reports. */
+    /** Neither a signal, which covers no time and no report, nor an expired summary shows that the control process reports. */
     private static boolean coversReports(ReportFrame frame) {
         for (int index = 0; index < frame.getSummariesCount(); index++) {
-            if (frame.getSummaries(index).getIntervalMillis() > 0
-                    || frame.getSummaries(index).getReportCount() > 0) {
+            Summary summary = frame.getSummaries(index);
+            if ((summary.getIntervalMillis() > 0 || summary.getReportCount() > 0)
+                    && summary.getAgeMillis() <= RobotLimits.SUMMARY_EXPIRY_MILLIS) {
                 return true;
             }
         }

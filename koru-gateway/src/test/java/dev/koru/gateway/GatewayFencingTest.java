@@ -87,6 +87,21 @@ class GatewayFencingTest {
         assertThat(robot.getRefusalReasons()).containsExactly(GrantRefusal.Reason.REASON_NOT_MONITORED);
     }
 
+    @Test
+    void refusesACandidateToARobotThatOnlyRepeatsAnExpiredSummary() {
+        robot.sendFrame(ReportFrame.newBuilder()
+                .setLeaseNonce(1)
+                .addSummaries(Summary.newBuilder()
+                        .setSequence(1)
+                        .setIntervalMillis(1000)
+                        .setAgeMillis(60_000)));
+        fixture.runForMillis(1000);
+
+        robot.requestGrant();
+
+        assertThat(robot.getRefusalReasons()).containsExactly(GrantRefusal.Reason.REASON_NOT_MONITORED);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void renewsLeasesOnlyWithBothAMajorityAndAReachableGate(boolean hasMajority) {
