@@ -1,5 +1,6 @@
 package dev.koru.server;
 
+import dev.koru.runtime.FileOwner;
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.cluster.SitePartitions;

@@ -1,5 +1,7 @@
 package dev.koru.agent.command;
 
+import java.util.ArrayList;
+import dev.koru.runtime.FileOwner;
 import dev.koru.agent.daemon.AgentDirectory;
 import dev.koru.agent.daemon.DaemonConfig;
 import dev.koru.agent.local.SocketFiles;
@@ -74,6 +76,28 @@ final class EnrollCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         AgentDirectory directory = directoryOption.getDirectory();
+        // An existing configuration, like the hooks beside it, may belong to root on purpose.
+        List<Path> writtenPaths = new ArrayList<>(List.of(
+                directory.getCredentialsDirectory(),
+                directory.getDataDirectory(),
+                directory.getModelDirectory(),
+                directory.root().resolve(LocalDisk.LOCK_FILE_NAME)));
+        if (lacksConfig(directory)) {
+            writtenPaths.add(directory.getConfigFile());
+        }
+        try {
+            return enrollRobot(directory);
+        } finally {
+            for (Path path : writtenPaths) {
+                // The agent's user must not be able to direct root to other files with a link.
+                if (Files.exists(path) && !Files.isSymbolicLink(path)) {
+                    FileOwner.readOwner(directory.root()).adoptFilesOfRoot(path);
+                }
+            }
+        }
+    }
+
+    private int enrollRobot(AgentDirectory directory) throws IOException {
         String installedModelFile =
                 installedModel == null ? null : installedModel.toRealPath().toString();
         Validation.require(
@@ -110,7 +134,7 @@ final class EnrollCommand implements Callable<Integer> {
                 directory.getApiAuthorityFile(),
                 trust.authorities().stream().map(Pem::formatCertificate).collect(Collectors.joining()));
         keyFiles.deletePendingKey();
-        if (!LocalDisk.pathExists(directory.getConfigFile()) || Files.size(directory.getConfigFile()) == 0) {
+        if (lacksConfig(directory)) {
             SocketFiles.prepareFallbackLink(directory.getSocketFile());
             writeConfig(directory, DaemonConfig.createDefault(enrollment.gateways(), apiEndpoints, installedModelFile));
         } else if (installedModelFile != null
@@ -129,6 +153,10 @@ final class EnrollCommand implements Callable<Integer> {
                                         robotId, directory.getConfigFile().toString()))
                                 : "Enrolled robot " + robotId + ". Configuration: " + directory.getConfigFile());
         return CommandLine.ExitCode.OK;
+    }
+
+    private static boolean lacksConfig(AgentDirectory directory) throws IOException {
+        return !LocalDisk.pathExists(directory.getConfigFile()) || Files.size(directory.getConfigFile()) == 0;
     }
 
     /** The saved state pins the cluster, so an agent that keeps it would reject every directive of another one. */

@@ -1,5 +1,6 @@
 package dev.koru.tools.agent;
 
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
@@ -67,6 +68,7 @@ class AgentIT {
                                 "cached",
                                 "renewed",
                                 "expired",
+                                "owned",
                                 "tampered")
                         .map(name -> name + "," + name + ",v1,pick\n")
                         .collect(Collectors.joining("", "robot_id,site,hardware_revision,task\n", "")));
@@ -237,6 +239,24 @@ class AgentIT {
                         Duration.ofMillis(500),
                         Duration.ofSeconds(90)))
                 .doesNotContain("not connected", "certificate");
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "user.name", matches = "root")
+    void enrollmentByRootLeavesItsFilesToTheOwnerOfTheDirectory() throws Exception {
+        int userId = 65534;
+        Path agentDirectory = Files.createDirectory(directory.resolve("owned"));
+        Files.setAttribute(agentDirectory, "unix:uid", userId);
+        Path hook = Files.createFile(agentDirectory.resolve("hook"));
+
+        enrollRobot("owned");
+
+        try (Stream<Path> paths = Files.walk(agentDirectory)) {
+            assertThat(paths.filter(Files::exists)).hasSizeGreaterThan(5).allSatisfy(path -> assertThat(
+                            Files.getAttribute(path, "unix:uid"))
+                    .as("%s", path)
+                    .isEqualTo(path.equals(hook) ? 0 : userId));
+        }
     }
 
     private static void replaceCertificate(String name, Duration validity) throws IOException {

@@ -1,4 +1,4 @@
-package dev.koru.server;
+package dev.koru.runtime;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,12 +10,12 @@ import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.UserPrincipal;
 import java.util.stream.Stream;
 
-/** The user and group of a directory. A server that runs as that user cannot write the files that root creates there. */
-record FileOwner(UserPrincipal user, GroupPrincipal group) {
+/** The user and group of a directory. A process that runs as that user cannot write the files that root creates there. */
+public record FileOwner(UserPrincipal user, GroupPrincipal group) {
     private static final String ROOT_NAME = "root";
 
     /** Returns the owner of {@code directory}, or of its nearest existing ancestor. */
-    static FileOwner readOwner(Path directory) throws IOException {
+    public static FileOwner readOwner(Path directory) throws IOException {
         Path parent = directory.getParent();
         if (parent != null && !Files.exists(directory)) {
             return readOwner(parent);
@@ -25,7 +25,7 @@ record FileOwner(UserPrincipal user, GroupPrincipal group) {
     }
 
     /** If this process runs as root, gives root's files in {@code directory} to this owner. */
-    void adoptFilesOfRoot(Path directory) throws IOException {
+    public void adoptFilesOfRoot(Path directory) throws IOException {
         if (!ROOT_NAME.equals(System.getProperty("user.name")) || user.getName().equals(ROOT_NAME)) {
             return;
         }
