@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A directory of the local file system. */
 public final class LocalDisk implements Disk {
+    public static final String LOCK_FILE_NAME = "lock";
+
     private final Path directory;
 
     private LocalDisk(Path directory) {
@@ -33,6 +35,11 @@ public final class LocalDisk implements Disk {
     public static LocalDisk open(Path directory) throws IOException {
         createDirectories(
                 directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        return new LocalDisk(directory);
+    }
+
+    /** Neither creates nor reads {@code directory}, so its errors surface in later calls. */
+    public static LocalDisk openLazily(Path directory) {
         return new LocalDisk(directory);
     }
 
@@ -59,9 +66,18 @@ public final class LocalDisk implements Disk {
         }
     }
 
+    public Path getDirectory() {
+        return directory;
+    }
+
     /** Excludes other writers from the directory until the result is closed. The caller must keep it reachable. */
     public Closeable lock() throws IOException {
-        LocalFile file = openLocalFile("lock");
+        return lockFile(LOCK_FILE_NAME);
+    }
+
+    /** Like {@link #lock}, with another file. Throws {@link FileSystemException} only if that file cannot be opened. */
+    public Closeable lockFile(String name) throws IOException {
+        LocalFile file = openLocalFile(name);
         if (file.channel().tryLock(0, Long.MAX_VALUE, file.writeFailure() != null) == null) {
             file.close();
             throw new IOException(directory + " is in use by another process");

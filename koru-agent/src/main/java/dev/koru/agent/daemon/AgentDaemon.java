@@ -61,8 +61,9 @@ public final class AgentDaemon implements Closeable {
     public AgentDaemon(AgentDirectory directory) throws IOException {
         StartupFiles startupFiles = new StartupFiles(directory);
         DaemonConfig config = startupFiles.readConfig();
-        directoryLock = LocalDisk.open(directory.root()).lock();
+        directoryLock = new DirectoryLock(LocalDisk.open(directory.root()));
         Credentials credentials = startupFiles.loadCredentials();
+        createDirectories(directory);
         environment = new SystemEnvironment(directory.getDataDirectory(), credentials);
         eventLoop = new BootTimeEventLoop(environment.createEventLoop("agent"));
         prepareDataDirectory(environment.getDisk(), credentials.identity().getName());
@@ -81,9 +82,7 @@ public final class AgentDaemon implements Closeable {
                 address -> AddressBook.resolveHost(proxies, address));
         RobotNetwork network = new RobotNetwork(environment, credentials, proxies, addresses::isResolvedAddress);
         addresses.useStorage(storage);
-        // LocalDisk would create a private directory, and the control process may run as another user.
-        ModelStore store = ModelStore.openDespiteErrors(
-                LocalDisk.open(LocalDisk.createDirectories(directory.getModelDirectory())));
+        ModelStore store = ModelStore.openDespiteErrors(LocalDisk.openLazily(directory.getModelDirectory()));
         ModelFingerprints fingerprints = new ModelFingerprints(
                 directory.getModelDirectory(), environment.createWorker("model-fingerprints"), eventLoop);
         ModelDirectory models = new ModelDirectory(
@@ -151,6 +150,21 @@ public final class AgentDaemon implements Closeable {
                     .join()) {
                 throw new IOException("the spool was not saved within " + STOP_TIMEOUT.toSeconds() + " s");
             }
+        }
+    }
+
+    /** Without its data or its models, the agent still takes the robot out of service and reports the cause. */
+    private static void createDirectories(AgentDirectory directory) {
+        try {
+            // LocalDisk.open would create a private directory, and the control process may run as another user.
+            LocalDisk.createDirectories(directory.getModelDirectory());
+        } catch (IOException e) {
+            LOG.error("Cannot open the model directory: {}", e.toString());
+        }
+        try {
+            LocalDisk.open(directory.getDataDirectory());
+        } catch (IOException e) {
+            LOG.error("Cannot open the data directory: {}", e.toString());
         }
     }
 

@@ -66,12 +66,12 @@ final class FencingState {
     }
 
     boolean isDurable() {
-        return pendingSaveCount == 0;
+        return pendingSaveCount == 0 && !storage.hasUnreadState();
     }
 
     /** Returns true if the robot would start with its current known-good model after a power loss. */
     boolean isKnownGoodDurable() {
-        return pendingKnownGoodChangeCount == 0;
+        return pendingKnownGoodChangeCount == 0 && !storage.hasUnreadState();
     }
 
     @Nullable

@@ -39,7 +39,7 @@ final class StatusPublisher {
                         (knownGoodOutdated
                                         ? "the robot's release has the files of another hardware revision"
                                         : ControlProcess.NO_MODEL_REASON)
-                                + (progress.cause().isEmpty() ? "" : "; " + progress.cause()))
+                                + formatCause(storageProblem.orElse(progress)))
                 : findProblem(storageProblem).orElse(progress);
         status = diagnosis.applyTo(RobotStatus.newBuilder()
                 .setConfirmedStamp(
@@ -62,13 +62,13 @@ final class StatusPublisher {
         return controlProblem
                 .filter(problem -> problem.condition() == RobotStatus.Condition.CONDITION_OUT_OF_SERVICE)
                 .map(problem -> new Diagnosis(
-                        problem.condition(),
-                        problem.cause()
-                                + storageProblem
-                                        .map(storage -> "; " + storage.cause())
-                                        .orElse("")))
+                        problem.condition(), problem.cause() + formatCause(storageProblem.orElse(Diagnosis.NORMAL))))
                 .or(() -> storageProblem)
                 .or(() -> controlProblem);
+    }
+
+    private static String formatCause(Diagnosis diagnosis) {
+        return diagnosis.cause().isEmpty() ? "" : "; " + diagnosis.cause();
     }
 
     static long toModelId(@Nullable String digest) {

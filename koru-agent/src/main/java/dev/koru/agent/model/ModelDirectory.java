@@ -28,8 +28,7 @@ public final class ModelDirectory implements ModelSource {
     private List<String> retainedDigests = List.of();
 
     /** The store of {@code context} must be in {@code root}. */
-    public ModelDirectory(Path root, ModelFingerprints fingerprints, ModelDownloader.Context context)
-            throws IOException {
+    public ModelDirectory(Path root, ModelFingerprints fingerprints, ModelDownloader.Context context) {
         this.context = context;
         this.fingerprints = fingerprints;
         downloads = new DownloadingModelSource(context);

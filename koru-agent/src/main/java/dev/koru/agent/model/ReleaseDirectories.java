@@ -40,10 +40,10 @@ final class ReleaseDirectories {
     private final LocalDisk disk;
     private final Map<String, FileVerifier> verifiersByRelease = new ConcurrentHashMap<>();
 
-    ReleaseDirectories(Path root, ModelStore store) throws IOException {
+    ReleaseDirectories(Path root, ModelStore store) {
         this.store = store;
         this.root = root;
-        disk = LocalDisk.open(root);
+        disk = LocalDisk.openLazily(root);
     }
 
     boolean containsRelease(String digest) {

@@ -13,6 +13,11 @@ public interface AgentStorage {
     /** Returns empty on the first start. */
     Optional<AgentState> loadState();
 
+    /** Returns true if {@link #loadState} lacks a saved state that the next start may find. No state is saved in this run. */
+    default boolean hasUnreadState() {
+        return false;
+    }
+
     /** Returns true while the known-good model is the installed one, and the saved state does not name its file. */
     default boolean needsInstalledModel() {
         return loadState()

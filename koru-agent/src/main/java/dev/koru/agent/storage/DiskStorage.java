@@ -25,6 +25,7 @@ public final class DiskStorage implements AgentStorage {
     private static final String ADDRESS_FILE_NAME = "addresses";
     private static final Logger LOG = LoggerFactory.getLogger(DiskStorage.class);
     private static final int COMPACTION_SLACK_BYTES = 64 * 1024;
+    private static final long MIN_CLOCK_STEP_MILLIS = 2000;
 
     private final Environment environment;
     private final EventLoop eventLoop;
@@ -34,6 +35,7 @@ public final class DiskStorage implements AgentStorage {
     private final RecordFile addressFile;
     private final RecordWriter<MessageLite> addressWriter;
     private final Optional<AgentState> initialState;
+    private final StateFile stateFile;
     private final SpoolFile spoolFile;
     private final Executor worker;
     private final long maxSpoolBytes;
@@ -41,8 +43,12 @@ public final class DiskStorage implements AgentStorage {
     /** Empty if the spool had a read error. */
     private Optional<Queue<SpoolBlock>> initialBlocks = Optional.empty();
 
+    private boolean stateUnread;
     private boolean spoolCompacted;
     private long spoolBytes;
+
+    /** The wall clock minus the agent's clock at the last compaction. */
+    private long spoolEpochOffsetMillis;
 
     /** Creates the storage of an agent whose clock starts anew with each run. */
     public DiskStorage(Environment environment, EventLoop eventLoop, Executor worker) throws IOException {
@@ -64,7 +70,7 @@ public final class DiskStorage implements AgentStorage {
 
         this.worker = worker;
         this.maxSpoolBytes = maxSpoolBytes;
-        StateFile stateFile = new StateFile(environment.getDisk());
+        stateFile = new StateFile(environment.getDisk());
         spoolFile = new SpoolFile(environment.getDisk());
         stateWriter = new RecordWriter<>(stateFile, eventLoop, worker);
         spoolWriter = new RecordWriter<>(spoolFile, eventLoop, worker);
@@ -72,11 +78,9 @@ public final class DiskStorage implements AgentStorage {
         addressWriter = new RecordWriter<>(addressFile, eventLoop, worker);
         long epochOffsetMillis = getEpochOffsetMillis();
         SpoolFile.Content spool = spoolFile.readBlocks(record -> getEndTime(record, epochOffsetMillis), maxSpoolBytes);
-        initialState = stateFile
-                .readState(addressFile.readRecords().isPresent()
-                        || spool.blocks().stream()
-                                .anyMatch(block -> !block.site().equals(SpoolBlock.Site.UNKNOWN)))
-                .map(state -> convertSignalTime(state, epochOffsetMillis));
+        boolean hadContact = addressFile.readRecords().isPresent()
+                || spool.blocks().stream().anyMatch(block -> !block.site().equals(SpoolBlock.Site.UNKNOWN));
+        initialState = readState(hadContact).map(state -> convertSignalTime(state, epochOffsetMillis));
         if (!spool.readError()) {
             initialBlocks = Optional.of(convertBlocks(spool, epochOffsetMillis));
         }
@@ -90,6 +94,11 @@ public final class DiskStorage implements AgentStorage {
     @Override
     public Optional<AgentState> loadState() {
         return initialState;
+    }
+
+    @Override
+    public boolean hasUnreadState() {
+        return stateUnread;
     }
 
     @Override
@@ -116,7 +125,10 @@ public final class DiskStorage implements AgentStorage {
     public boolean appendBlock(SpoolBlock block, long unacknowledgedBytes, Runnable onDurable) {
         spoolBytes += block.getSizeBytes();
         // The first compaction creates the file, or removes a torn tail.
-        if (!spoolCompacted || spoolBytes > unacknowledgedBytes + unacknowledgedBytes / 4 + COMPACTION_SLACK_BYTES) {
+        // After a step of the wall clock, a compaction redates the earlier blocks for the next boot.
+        if (!spoolCompacted
+                || Math.abs(getEpochOffsetMillis() - spoolEpochOffsetMillis) > MIN_CLOCK_STEP_MILLIS
+                || spoolBytes > unacknowledgedBytes + unacknowledgedBytes / 4 + COMPACTION_SLACK_BYTES) {
             return false;
         }
         spoolWriter.appendRecord(toRecord(block), onDurable);
@@ -126,6 +138,7 @@ public final class DiskStorage implements AgentStorage {
     @Override
     public void replaceBlocks(List<SpoolBlock> blocks, Runnable onDurable) {
         spoolCompacted = true;
+        spoolEpochOffsetMillis = getEpochOffsetMillis();
         spoolBytes = blocks.stream().mapToLong(SpoolBlock::getSizeBytes).sum();
         spoolWriter.replaceRecords(blocks.stream().map(this::toRecord).toList(), onDurable);
     }
@@ -140,6 +153,31 @@ public final class DiskStorage implements AgentStorage {
 
     public void saveAddresses(ClusterAddresses addresses) {
         addressWriter.replaceRecords(List.of(addresses), () -> {});
+    }
+
+    /** While the disk fails, the agent has no known-good model, and must not replace the only record of the revoked ones. */
+    private Optional<AgentState> readState(boolean hadContact) throws IOException {
+        try {
+            return stateFile.readState(hadContact);
+        } catch (StateFile.DiskFailureException e) {
+            LOG.error("The robot is out of service until the disk works: {}", e.getMessage());
+            stateWriter.pauseWrites("cannot read the state file, nor write to the data directory");
+            stateUnread = true;
+            scheduleStateRead();
+            return Optional.of(AgentState.getDefaultInstance());
+        }
+    }
+
+    private void scheduleStateRead() {
+        eventLoop.schedule(
+                RecordWriter.RETRY_DELAY,
+                () -> BlockingCall.submit(
+                        worker,
+                        eventLoop,
+                        () -> stateFile.readState(true),
+                        state -> environment.halt(
+                                new IOException("the disk works again, and the agent must restart to load its state")),
+                        cause -> scheduleStateRead()));
     }
 
     private void recoverSpool(Consumer<Queue<SpoolBlock>> onRecovered) {

@@ -18,6 +18,15 @@ final class StateFile implements RecordWriter.Target<MessageLite> {
 
     private static final Logger LOG = LoggerFactory.getLogger(StateFile.class);
 
+    /** The disk neither reads the state nor writes, so the state may still exist. */
+    static final class DiskFailureException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        DiskFailureException(IOException cause) {
+            super("cannot read the state file, nor write to the data directory: " + cause.getMessage(), cause);
+        }
+    }
+
     private final RecordFile file;
     private final RecordFile copy;
 
@@ -31,7 +40,7 @@ final class StateFile implements RecordWriter.Target<MessageLite> {
      * on the disk may have been revoked.
      *
      * @param hadContact other files show that the robot has been connected
-     * @throws IOException if the disk neither reads nor writes, so that the next start can still find the state
+     * @throws DiskFailureException if the disk neither reads nor writes
      */
     Optional<AgentState> readState(boolean hadContact) throws IOException {
         Optional<RecordFile.Content> content = file.readRecords();
@@ -53,8 +62,7 @@ final class StateFile implements RecordWriter.Target<MessageLite> {
             try {
                 file.checkDiskWritable();
             } catch (IOException e) {
-                throw new IOException(
-                        "cannot read the state file, nor write to the data directory: " + e.getMessage(), e);
+                throw new DiskFailureException(e);
             }
         }
         LOG.error(

@@ -1,5 +1,8 @@
 package dev.koru.agent.daemon;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.nio.channels.OverlappingFileLockException;
 import static dev.koru.agent.FakeCluster.MODEL_A;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
@@ -182,7 +185,7 @@ class AgentDaemonTest {
         List<Path> files;
         try (Stream<Path> paths = Files.walk(directory.root())) {
             files = paths.filter(Files::isRegularFile)
-                    .filter(path -> !path.endsWith("lock") && !path.startsWith(directory.getModelDirectory()))
+                    .filter(path -> !path.startsWith(directory.getModelDirectory()))
                     .toList();
         }
         assertThat(files)
@@ -203,16 +206,49 @@ class AgentDaemonTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"lock", "lock-copy"})
+    void excludesASecondAgentWithAnUnopenableLockFile(String fileName) throws IOException {
+        breakPaths(fileName);
+
+        daemon = new AgentDaemon(directory);
+
+        // Another process gets an IOException instead.
+        assertThatThrownBy(() -> new AgentDaemon(directory)).isInstanceOf(OverlappingFileLockException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"models", "models,lock,lock-copy"})
+    void takesTheRobotOutOfServiceWithAnUnreadableDirectory(String names) throws IOException {
+        breakPaths(names.split(","));
+
+        daemon = new AgentDaemon(directory);
+
+        try (SocketChannel channel = connect()) {
+            assertThat(exchangeLines(channel, ATTACH)).doesNotContain(MODEL_A.getDigest());
+        }
+        // Without its data directory, the daemon reports that the spool was not saved.
+        Throwable unused = catchThrowable(daemon::close);
+        daemon = null;
+    }
+
     @Test
     @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void startsWithAnUnopenableLockFile() throws IOException {
-        daemon.close();
-        daemon = null;
-        Path lockFile = directory.root().resolve("lock");
-        Files.delete(lockFile);
-        Files.createSymbolicLink(lockFile, lockFile);
+    void startsWithADiskThatReadsNothing() throws IOException {
+        breakPaths("agent.yaml", "credentials", "data", "models", "lock", "lock-copy");
 
         assertAll(() -> daemon = new AgentDaemon(directory));
+    }
+
+    /** Stops the daemon, and replaces each of {@code names} with a link to itself, to which every access fails. */
+    private void breakPaths(String... names) throws IOException {
+        daemon.close();
+        daemon = null;
+        for (String name : names) {
+            Path path = directory.root().resolve(name);
+            Files.move(path, path.resolveSibling(name + ".original"));
+            Files.createSymbolicLink(path, path);
+        }
     }
 
     private SocketChannel connect() throws IOException {

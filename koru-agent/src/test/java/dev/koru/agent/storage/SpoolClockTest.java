@@ -1,5 +1,6 @@
 package dev.koru.agent.storage;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -72,6 +73,42 @@ class SpoolClockTest {
         assertThat(blocks)
                 .extracting(loaded -> eventLoop.getTimeMillis() - loaded.endMillis())
                 .containsExactly(7_200_000L, 0L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-3600, 3600})
+    void correctionOfTheWallClockRedatesTheSavedReports(long errorSeconds) throws IOException {
+        machine.setWallClockOffset(Duration.ofSeconds(errorSeconds));
+        Environment environment = machine.start();
+        EventLoop eventLoop = environment.createEventLoop("agent");
+        DiskStorage storage = new DiskStorage(environment, eventLoop, environment.createWorker("first"));
+        List<SpoolBlock> savedBlocks = new ArrayList<>();
+        for (int sequence = 1; sequence <= 2; sequence++) {
+            SpoolBlock block = new SpoolBlock(
+                    1,
+                    sequence,
+                    1,
+                    SpoolBlock.Site.UNKNOWN,
+                    2,
+                    eventLoop.getTimeMillis(),
+                    1000,
+                    ByteString.copyFromUtf8("report"),
+                    ByteString.EMPTY);
+            savedBlocks.add(block);
+            if (!storage.appendBlock(block, 0, () -> {})) {
+                storage.replaceBlocks(savedBlocks, () -> {});
+            }
+            simulation.runFor(Duration.ofSeconds(60));
+            machine.setWallClockOffset(Duration.ZERO);
+        }
+
+        List<SpoolBlock> blocks = new ArrayList<>();
+        new DiskStorage(environment, eventLoop, environment.createWorker("second"))
+                .loadBlocks(blocks::addAll, recovered -> {});
+
+        assertThat(blocks)
+                .extracting(loaded -> Math.round((eventLoop.getTimeMillis() - loaded.endMillis()) / 1000.0))
+                .containsExactly(120L, 60L);
     }
 
     @ParameterizedTest

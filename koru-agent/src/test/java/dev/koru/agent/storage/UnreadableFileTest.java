@@ -1,5 +1,7 @@
 package dev.koru.agent.storage;
 
+import dev.koru.protocol.wire.ReportFrame;
+import java.util.ArrayList;
 import static dev.koru.agent.FakeCluster.MODEL_A;
 import static dev.koru.agent.FakeCluster.MODEL_B;
 import static dev.koru.agent.FakeCluster.createStableState;
@@ -71,8 +73,25 @@ class UnreadableFileTest extends SingleRobotFixture {
         spoolReports();
         disk.setErrorProbability(1);
 
-        assertThatThrownBy(robot::start).hasMessageContaining("cannot read the state file");
+        List<Throwable> haltCauses = new ArrayList<>();
+        robot.machine.setHaltHandler(haltCauses::add);
+        robot.switchedDigests.clear();
+
+        robot.start();
+        reconnectRobot();
+        assertThat(robot.agent.findGateway()).isPresent();
+        assertThat(robot.agent.getStatus().getCause()).contains("cannot read the state file");
+        robot.assertSwitches();
+        assertThat(haltCauses).isEmpty();
+        assertThat(cluster.frames.stream().filter(ReportFrame::hasStatus).map(ReportFrame::getStatus))
+                .last()
+                .returns(RobotStatus.Condition.CONDITION_STORAGE_FAILED, RobotStatus::getCondition)
+                .returns(false, RobotStatus::hasConfirmedStamp);
+
         disk.setErrorProbability(0);
+        cluster.runSeconds(6);
+        assertThat(haltCauses).singleElement().asString().contains("must restart");
+        robot.disconnect();
         robot.start();
         robot.waitForModel(MODEL_B, 1);
     }

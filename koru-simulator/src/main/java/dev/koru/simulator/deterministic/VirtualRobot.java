@@ -51,7 +51,8 @@ final class VirtualRobot implements RobotHost {
                 this);
         machine.setHaltHandler(cause -> {
             // Without its state, an agent could assign no model.
-            VirtualNode.requireDiskError(name, cause, diskFaultCount > 0 && !robot.hasLoadedState());
+            VirtualNode.requireDiskError(
+                    name, cause, robot.hasUnreadState() || (diskFaultCount > 0 && !robot.hasLoadedState()));
             robot.recordCrash();
             simulation.schedule(RESTART_DELAY, this::start);
         });

@@ -69,6 +69,7 @@ public final class SimulatedRobot {
     private Optional<Boot> boot = Optional.empty();
     private boolean linkUp = true;
     private boolean stateLoaded;
+    private boolean stateUnread;
 
     /** Creates a stopped robot whose history uses the milliseconds of {@code referenceClock}. */
     public SimulatedRobot(Config config, LongSupplier referenceClock, RobotHost host) {
@@ -88,9 +89,11 @@ public final class SimulatedRobot {
         host.findDeadlineLoop().ifPresent(controlProcess::setDeadlineLoop);
         Executor worker = environment.createWorker("disk");
         stateLoaded = false;
+        stateUnread = false;
         try {
             AgentStorage storage =
                     config.diskSpool() ? new DiskStorage(environment, eventLoop, worker) : new MemoryStorage(eventLoop);
+            stateUnread = storage.hasUnreadState();
             stateLoaded = !storage.needsInstalledModel();
             ModelStore store = ModelStore.openDespiteErrors(environment.getDisk());
             String installedDigest = config.computeInstalledDigest();
@@ -196,6 +199,11 @@ public final class SimulatedRobot {
     /** Returns true if the latest start has read the agent's state, or has installed the first model. */
     public boolean hasLoadedState() {
         return stateLoaded;
+    }
+
+    /** Returns true if the agent has started without its state, so that it exits once the disk works. */
+    public boolean hasUnreadState() {
+        return stateUnread;
     }
 
     public boolean isRunning() {
