@@ -1,6 +1,5 @@
 package dev.koru.server;
 
-import dev.koru.runtime.FileOwner;
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.cluster.SitePartitions;
@@ -11,6 +10,7 @@ import dev.koru.controller.state.Generations;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.ingest.IngestNode;
 import dev.koru.protocol.wire.Topology;
+import dev.koru.runtime.FileOwner;
 import dev.koru.runtime.LocalDisk;
 import dev.koru.server.backup.ClusterBackup;
 import dev.koru.server.config.NodeConfig;

@@ -1,7 +1,5 @@
 package dev.koru.agent.command;
 
-import java.util.ArrayList;
-import dev.koru.runtime.FileOwner;
 import dev.koru.agent.daemon.AgentDirectory;
 import dev.koru.agent.daemon.DaemonConfig;
 import dev.koru.agent.local.SocketFiles;
@@ -14,6 +12,7 @@ import dev.koru.api.client.KoruClient;
 import dev.koru.api.client.ServerTrust;
 import dev.koru.api.json.Json;
 import dev.koru.api.json.Yaml;
+import dev.koru.runtime.FileOwner;
 import dev.koru.runtime.LocalDisk;
 import dev.koru.security.Credentials;
 import dev.koru.security.Identity;
@@ -27,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;

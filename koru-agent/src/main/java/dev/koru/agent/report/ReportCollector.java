@@ -1,6 +1,5 @@
 package dev.koru.agent.report;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import dev.koru.agent.storage.SpoolBlock;
 import dev.koru.protocol.TokenBucket;
@@ -11,6 +10,7 @@ import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Summary;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -1,19 +1,18 @@
 package dev.koru.agent.storage;
 
-import dev.koru.protocol.wire.ReportFrame;
-import java.util.ArrayList;
 import static dev.koru.agent.FakeCluster.MODEL_A;
 import static dev.koru.agent.FakeCluster.MODEL_B;
 import static dev.koru.agent.FakeCluster.createStableState;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.koru.agent.SimulatedRobot;
 import dev.koru.agent.SingleRobotFixture;
+import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.testkit.SimulatedDisk;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

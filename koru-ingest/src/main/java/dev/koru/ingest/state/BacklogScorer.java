@@ -1,13 +1,13 @@
 package dev.koru.ingest.state;
 
 import dev.koru.ingest.encoding.RangeSet;
-import java.util.List;
 import dev.koru.ingest.segment.EncodedBlock;
 import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.MetricTag;
 import dev.koru.protocol.report.ReportCursor;
+import java.util.List;
 
 /** Summarizes raw reports whose own summaries never arrived, so that an outage hides neither events nor working time. */
 final class BacklogScorer {

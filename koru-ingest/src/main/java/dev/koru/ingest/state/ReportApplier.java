@@ -1,8 +1,8 @@
 package dev.koru.ingest.state;
 
-import dev.koru.ingest.proto.PartitionSnapshot.DeferredBlock;
 import com.google.protobuf.ByteString;
 import dev.koru.ingest.encoding.RangeSet;
+import dev.koru.ingest.proto.PartitionSnapshot.DeferredBlock;
 import dev.koru.ingest.segment.EncodedBlock;
 import dev.koru.ingest.segment.ReportStream;
 import dev.koru.ingest.state.RobotRows.Field;

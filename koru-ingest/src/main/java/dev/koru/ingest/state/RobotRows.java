@@ -2,7 +2,6 @@ package dev.koru.ingest.state;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import dev.koru.ingest.segment.EncodedBlock;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.ReportCounts;
 import java.io.IOException;

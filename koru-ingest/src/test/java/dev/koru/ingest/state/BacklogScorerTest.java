@@ -1,7 +1,6 @@
 package dev.koru.ingest.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.gate.count.CohortCounts;
 import dev.koru.gate.count.MetricSums;
@@ -32,8 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Raw reports whose summaries are lost or arrive later. */
 class BacklogScorerTest {

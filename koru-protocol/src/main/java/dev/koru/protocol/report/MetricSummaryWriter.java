@@ -1,6 +1,5 @@
 package dev.koru.protocol.report;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import dev.koru.protocol.wire.Summary;
 import java.nio.ByteBuffer;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Folds the readings of consecutive reports into {@code Summary.metrics}. A counter is its {@link MetricTag} and its sum.

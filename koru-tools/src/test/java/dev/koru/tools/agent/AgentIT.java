@@ -1,6 +1,5 @@
 package dev.koru.tools.agent;
 
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
@@ -28,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
@@ -252,10 +252,11 @@ class AgentIT {
         enrollRobot("owned");
 
         try (Stream<Path> paths = Files.walk(agentDirectory)) {
-            assertThat(paths.filter(Files::exists)).hasSizeGreaterThan(5).allSatisfy(path -> assertThat(
-                            Files.getAttribute(path, "unix:uid"))
-                    .as("%s", path)
-                    .isEqualTo(path.equals(hook) ? 0 : userId));
+            assertThat(paths.filter(Files::exists))
+                    .hasSizeGreaterThan(5)
+                    .allSatisfy(path -> assertThat(Files.getAttribute(path, "unix:uid"))
+                            .as("%s", path)
+                            .isEqualTo(path.equals(hook) ? 0 : userId));
         }
     }
 
