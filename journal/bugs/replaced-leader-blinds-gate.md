@@ -12,3 +12,6 @@ then connects to it.
 
 **Test.** `MembershipTest.replacedLeaderTransfersLeadershipBeforeItsReplacementRuns` and
 `LostNodeTest.restartedNodesFindALeaderThatOnlyAbsentNodesReplace`.
+
+**Reproducer.** The tester's script waits until the status shows the removed node as the leader, so its set-up now fails. A variant
+that reads the node's election from its log shows the bug in `7ed38c35`.

@@ -11,3 +11,5 @@
 **Test.** `BacklogScorerTest.scoresEarlierBootUnlessASummaryWithoutReportsHadEvidence`.
 
 **Cost.** Feature level 3.
+
+**Reproducer.** The tester's script needs a permit for a robot that has sent only a signal, which was [another bug](signal-counts-as-report-for-grant.md), so its set-up now fails. Only the unit test still reaches this case.
