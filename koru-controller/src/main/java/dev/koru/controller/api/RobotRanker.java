@@ -8,10 +8,12 @@ import dev.koru.api.rollout.Evidence;
 import dev.koru.controller.peer.Futures;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.Departures;
 import dev.koru.controller.proto.RobotRankings;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Metrics;
+import dev.koru.controller.state.MoveDestinations;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.FleetTable;
@@ -138,11 +140,23 @@ record RobotRanker(PartitionCaller partitions, ControllerState state, RolloutRec
                         moved -> selectWorst(Stream.concat(moved.stream(), answer.getRobotsList().stream()), limit)));
     }
 
-    /** Returns those of {@code moved} that are or were in {@code cohortIds} during the rollout, with their events in all partitions. */
+    /** Returns the moved robots that are or were in {@code cohortIds} during the rollout, with their events in all partitions. */
     private CompletableFuture<List<WorstRobots.Robot>> sumMovedRobots(
             WorstRobotsQuery query, BitSet cohortIds, List<WorstRobots.Robot> moved) {
         FleetTable table = state.getInventory().getTable();
         Map<Integer, Integer> cohortIdsByRobot = new TreeMap<>();
+        // A partition names only robots with events in it, and dates their departures by its wall clock.
+        for (Departures departures : MoveDestinations.listDepartures(state, rollout)) {
+            for (int index = 0; index < departures.getRobotIdsCount(); index++) {
+                int robotId = departures.getRobotIds(index);
+                int currentId = table.getRobotCohortIds(robotId);
+                if (cohortIds.get(departures.getCohortIds(index))) {
+                    cohortIdsByRobot.put(
+                            robotId,
+                            currentId >= 0 && cohortIds.get(currentId) ? currentId : departures.getCohortIds(index));
+                }
+            }
+        }
         for (WorstRobots.Robot robot : moved) {
             int robotId = robot.getRobotId();
             IntStream.of(

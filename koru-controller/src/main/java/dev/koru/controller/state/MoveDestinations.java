@@ -16,22 +16,13 @@ public final class MoveDestinations {
     /** Returns the cohorts of such robots since the start of {@code rollout}, except those that any decision gave its model. */
     public static BitSet findCohorts(ControllerState state, RolloutRecord rollout) {
         BitSet cohortIds = new BitSet();
-        List<Departures> imports = state.getInventory().getDeparturesList();
+        List<Departures> imports = listDepartures(state, rollout);
         if (imports.isEmpty()) {
             return cohortIds;
         }
-        Stamp startStamp = state.getDecisionsList().stream()
-                .filter(decision -> Rollouts.hasRollout(decision)
-                        && state.getRollouts(decision.getRolloutIndex()).getId() == rollout.getId())
-                .findFirst()
-                .map(DecisionRecord::getStamp)
-                .orElse(state.getStamp());
         BitSet targetIds = Rollouts.getTargetCohorts(rollout);
         BitSet robotIds = new BitSet();
         for (Departures departures : imports) {
-            if (Stamps.isOlder(departures.getStamp(), startStamp)) {
-                continue;
-            }
             for (int index = 0; index < departures.getRobotIdsCount(); index++) {
                 if (targetIds.get(departures.getCohortIds(index)) || robotIds.get(departures.getRobotIds(index))) {
                     robotIds.set(departures.getRobotIds(index));
@@ -48,6 +39,23 @@ public final class MoveDestinations {
                 ? cohortIds
                 : Cohorts.subtract(
                         cohortIds, findHolders(state, rollout.getModel().getDigest()));
+    }
+
+    /** Returns the moves and retirements since the start of {@code rollout}, oldest first. */
+    public static List<Departures> listDepartures(ControllerState state, RolloutRecord rollout) {
+        List<Departures> imports = state.getInventory().getDeparturesList();
+        if (imports.isEmpty()) {
+            return imports;
+        }
+        Stamp startStamp = state.getDecisionsList().stream()
+                .filter(decision -> Rollouts.hasRollout(decision)
+                        && state.getRollouts(decision.getRolloutIndex()).getId() == rollout.getId())
+                .findFirst()
+                .map(DecisionRecord::getStamp)
+                .orElse(state.getStamp());
+        return imports.stream()
+                .filter(departures -> !Stamps.isOlder(departures.getStamp(), startStamp))
+                .toList();
     }
 
     private static BitSet findHolders(ControllerState state, String digest) {

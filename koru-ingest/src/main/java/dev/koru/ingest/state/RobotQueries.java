@@ -141,9 +141,7 @@ public final class RobotQueries {
                                 .map(CohortDeparture::getCohortId)
                                 .filter(cohortIds::contains)
                                 .reduce(RobotState.NO_COHORT, (earlier, later) -> later)))
-                // A robot that has left the scope can have all of its events in another partition.
-                .filter(robot -> robot.getEventCount() > 0
-                        || (state.hasFifthLevel() && robot.getCohortId() != RobotState.NO_COHORT))
+                .filter(robot -> robot.getEventCount() > 0)
                 .forEach(worst::addMovedRobots);
     }
 

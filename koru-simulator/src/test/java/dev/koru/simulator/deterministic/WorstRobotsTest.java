@@ -62,6 +62,27 @@ class WorstRobotsTest {
                 .containsExactly("robot-0");
     }
 
+    @Test
+    void listsARobotThatLeftTheScopeWhileTheWallClocksWereBehind() throws IOException {
+        Simulation simulation = new Simulation(1);
+        RunningFleet fleet = RunningFleet.start(simulation);
+        VirtualClient client = fleet.client();
+        String rolloutName = fleet.operator().promoteModel().getName();
+        simulation.runFor(Duration.ofSeconds(30));
+        fleet.robots().get(0).getRobot().submitReport(new HealthReport(1000, true, 0, 0, 1, 0, 0));
+        simulation.runFor(Duration.ofSeconds(5));
+
+        fleet.cluster().listNodes().forEach(node -> node.getMachine().setWallClockOffset(Duration.ofHours(-1)));
+        InventoryImport move =
+                new InventoryImport(List.of(new InventoryRow("robot-0", "site-1", "r1", "pick")), false, true);
+        client.mutate((api, context) -> api.fleet().importInventory(context, move));
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(listWorstRobots(client, rolloutName))
+                .extracting(WorstRobot::robotId)
+                .containsExactly("robot-0");
+    }
+
     private static List<WorstRobot> listWorstRobots(VirtualClient client, String rolloutName) {
         WorstRobotQuery query = new WorstRobotQuery(null, Evidence.Scope.SITE, "site-0", 0);
         return client.call(api -> api.robots().listWorstRobots(rolloutName, query));
