@@ -133,7 +133,7 @@ public final class TestFleet {
         for (SummaryRow.Builder row : frames) {
             ReportFrame.Builder frame = ReportFrame.newBuilder().addAllSummaries(row.getSummariesList());
             if (row.hasStatus()) {
-                frame.setStatus(row.getStatus());
+                frame.setStatus(row.getStatus()).setStatusDelayMillis(row.getStatusDelayMillis());
             }
             if (row.getDisconnected()) {
                 batch.addDisconnection(row.getRobotId(), row.getBootId(), row.getWaitMillis(), row.getGatewayFault());

@@ -54,7 +54,7 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
         if (robot.departures.isEmpty()) {
             return;
         }
-        Optional<CohortDeparture> departure = robot.findDepartureAfter(state.toEpochMillis(endMillis));
+        Optional<CohortDeparture> departure = robot.findDepartureAfter(state.toEpochMillis(endMillis), endMillis);
         if (robot.cohortId == RobotState.NO_COHORT) {
             // A robot stays in its cohort until it learns of its move.
             departure = departure.or(() -> Optional.of(robot.departures.get(robot.departures.size() - 1)));

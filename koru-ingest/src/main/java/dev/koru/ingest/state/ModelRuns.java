@@ -2,6 +2,7 @@ package dev.koru.ingest.state;
 
 import dev.koru.ingest.proto.StoredModelChanges;
 import dev.koru.ingest.proto.StoredModelChanges.Kind;
+import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.RobotStatusPage;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.List;
  */
 final class ModelRuns {
     private final List<Run> runs = new ArrayList<>();
+    private final RecentEvidence recent;
 
     /** The first and the last evidence of a model, in seconds since the epoch. */
     private static final class Run {
@@ -35,6 +37,7 @@ final class ModelRuns {
     }
 
     ModelRuns(StoredModelChanges stored) {
+        recent = new RecentEvidence(stored);
         long seconds = 0;
         for (int index = 0; index < stored.getElapsedSecondsCount(); index++) {
             seconds += stored.getElapsedSeconds(index);
@@ -60,6 +63,25 @@ final class ModelRuns {
             }
         }
         return changes;
+    }
+
+    /**
+     * The rule of feature level 5 for a status. It does not precede an earlier status of its boot, and the reports that have
+     * overtaken it are added again, so that they date the return of their model.
+     */
+    void addOrderedStatus(long bootId, RobotStatus status, long sendSeconds, long nowSeconds, int cohortId) {
+        long seconds = recent.recordStatus(bootId, status.getSequence(), sendSeconds, nowSeconds);
+        addStatus(seconds, nowSeconds, status.getRunningModelId(), cohortId, true);
+        for (StoredModelChanges.ReportPeriod period : recent.listReportPeriods()) {
+            if (period.getModelId() != status.getRunningModelId()
+                    && period.getLastSeconds() > seconds + ModelTimeline.MAX_SKEW_SECONDS) {
+                insertReports(
+                        Math.max(period.getFirstSeconds(), seconds + 1),
+                        period.getLastSeconds(),
+                        period.getModelId(),
+                        cohortId);
+            }
+        }
     }
 
     /** Adds a status that arrived at {@code arrivalSeconds}. {@code nowSeconds} is the time of its log entry. */
@@ -88,7 +110,24 @@ final class ModelRuns {
     }
 
     /** Adds consecutive reports, of which the first and the last ended at the given times. */
-    void addReports(long firstSeconds, long lastSeconds, long modelId, int cohortId) {
+    void addReports(long firstSeconds, long lastSeconds, long modelId, int cohortId, boolean hasFifthLevel) {
+        long startSeconds = firstSeconds;
+        if (hasFifthLevel) {
+            recent.recordReports(firstSeconds, lastSeconds, modelId);
+            // A status of another model that is dated just after the first report would end the run.
+            startSeconds = runs.stream()
+                    .filter(run -> run.modelId != modelId
+                            && run.firstSeconds > firstSeconds
+                            && run.lastSeconds <= firstSeconds + ModelTimeline.MAX_SKEW_SECONDS
+                            && run.lastSeconds + ModelTimeline.MAX_SKEW_SECONDS < lastSeconds)
+                    .mapToLong(run -> run.lastSeconds)
+                    .max()
+                    .orElse(firstSeconds);
+        }
+        insertReports(startSeconds, lastSeconds, modelId, cohortId);
+    }
+
+    private void insertReports(long firstSeconds, long lastSeconds, long modelId, int cohortId) {
         int index = findRunIndex(firstSeconds);
         boolean overlapsSwitch = hasModel(index - 1, modelId)
                 && lastSeconds - runs.get(index).firstSeconds <= ModelTimeline.MAX_SKEW_SECONDS;
@@ -116,6 +155,7 @@ final class ModelRuns {
                 .toList());
         runs.forEach(run ->
                 stored.addDurationSeconds(run.lastSeconds - run.firstSeconds).addKinds(run.kind));
+        recent.writeTo(stored);
         return stored.build();
     }
 

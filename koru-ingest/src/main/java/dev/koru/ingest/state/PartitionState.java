@@ -357,9 +357,13 @@ final class PartitionState {
     }
 
     private void indexInventory(PartitionInventory inventory) {
+        CohortDeparture.Builder departureTime = CohortDeparture.newBuilder().setEpochMillis(epochMillis);
+        if (hasFifthLevel()) {
+            departureTime.setClockMillis(clockMillis);
+        }
         robots.assignIds(
                 inventory,
-                epochMillis,
+                departureTime.build(),
                 TimeUnit.DAYS.toMillis(configuration.getRetentionDays() + MAX_ARRIVAL_DELAY_DAYS));
         cohortIdsBySite.clear();
         for (PartitionInventory.Cohort cohort : inventory.getCohortsList()) {

@@ -281,7 +281,9 @@ final class ReportApplier {
     private void recordModel(int row, EncodedBlock block, BlockTotals totals, boolean late) {
         long modelId = batch.getModelIds(columns.getInt(row, ReportColumn.MODEL_INDEX));
         // The age of a block is that of its last report, which is recent even if the block spans an outage.
-        long delayMillis = block.ageMillis() + (state.hasFourthLevel() ? totals.spanMillis() : 0);
+        long delayMillis = block.ageMillis()
+                + (state.hasFourthLevel() ? totals.spanMillis() : 0)
+                + (state.hasFifthLevel() ? getMillisSinceArrival(row) : 0);
         if (!late
                 && (!state.hasThirdLevel()
                         || (delayMillis <= PartitionState.MAX_DELAY_MILLIS
@@ -296,7 +298,8 @@ final class ReportApplier {
                         state.toEpochSeconds(firstMillis),
                         state.toEpochSeconds(lastMillis),
                         modelId,
-                        robot.findCohortIdAt(state.toEpochMillis(firstMillis))))
+                        robot.findCohortIdAt(state.toEpochMillis(firstMillis)),
+                        state.hasFifthLevel()))
                 : robot.timeline.withPastModel(state.toEpochSeconds(firstMillis), modelId);
         if (!corrected.equals(robot.timeline)) {
             state.robots.getRobotForChange(slots[row]).timeline = corrected;

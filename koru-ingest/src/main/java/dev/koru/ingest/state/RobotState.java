@@ -114,14 +114,11 @@ final class RobotState {
     }
 
     /** Records that the robot leaves its current cohort. Drops surplus departures that are older than {@code maxAgeMillis}. */
-    void recordDeparture(long epochMillis, long maxAgeMillis) {
-        CohortDeparture departure = CohortDeparture.newBuilder()
-                .setCohortId(cohortId)
-                .setEpochMillis(epochMillis)
-                .build();
+    void recordDeparture(CohortDeparture time, long maxAgeMillis) {
+        CohortDeparture departure = time.toBuilder().setCohortId(cohortId).build();
         long expiredCount = departures.stream()
                 .limit(Math.max(0, departures.size() + 1 - MIN_KEPT_DEPARTURE_COUNT))
-                .takeWhile(earlier -> epochMillis - earlier.getEpochMillis() > maxAgeMillis)
+                .takeWhile(earlier -> departure.getEpochMillis() - earlier.getEpochMillis() > maxAgeMillis)
                 .count();
         departures = Stream.concat(departures.stream(), Stream.of(departure))
                 .skip(expiredCount)
@@ -130,8 +127,14 @@ final class RobotState {
     }
 
     Optional<CohortDeparture> findDepartureAfter(long epochMillis) {
+        return findDepartureAfter(epochMillis, Long.MIN_VALUE);
+    }
+
+    /** Both clocks must agree, because a wall clock can be wrong, and an age that spans an outage is too long for the log clock. */
+    Optional<CohortDeparture> findDepartureAfter(long epochMillis, long clockMillis) {
         return departures.stream()
-                .filter(departure -> departure.getEpochMillis() > epochMillis)
+                .filter(departure -> departure.getEpochMillis() > epochMillis
+                        && (!departure.hasClockMillis() || departure.getClockMillis() > clockMillis))
                 .findFirst();
     }
 

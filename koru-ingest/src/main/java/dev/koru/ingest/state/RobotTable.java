@@ -2,6 +2,7 @@ package dev.koru.ingest.state;
 
 import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.ingest.proto.RobotSnapshot;
+import dev.koru.protocol.wire.CohortDeparture;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -62,7 +63,8 @@ final class RobotTable {
         changedSlots.set(robot.slot);
     }
 
-    void assignIds(PartitionInventory inventory, long epochMillis, long maxDepartureAgeMillis) {
+    /** {@code departureTime} has the times for the robots that have moved. */
+    void assignIds(PartitionInventory inventory, CohortDeparture departureTime, long maxDepartureAgeMillis) {
         identifiedRobots.forEach(robot -> robot.id = RobotState.NO_ID);
         int robotCount = inventory.getRobotIdsCount();
         slotsById = new int[robotCount == 0 ? 0 : inventory.getRobotIds(robotCount - 1) + 1];
@@ -85,7 +87,7 @@ final class RobotTable {
                 allocateSlot(robot);
             }
             if (hasMoved && robot.slot != RobotRows.NO_SLOT) {
-                getRobotForChange(robot.slot).recordDeparture(epochMillis, maxDepartureAgeMillis);
+                getRobotForChange(robot.slot).recordDeparture(departureTime, maxDepartureAgeMillis);
             }
             robot.departures.forEach(departure ->
                     lastDepartureEpochMillis = Math.max(lastDepartureEpochMillis, departure.getEpochMillis()));

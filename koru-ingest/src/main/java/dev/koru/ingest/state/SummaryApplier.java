@@ -174,7 +174,15 @@ final class SummaryApplier {
         if (change.hasStatus()
                 && (boot.status == null || change.getStatus().getSequence() >= boot.status.getSequence())) {
             boot.status = change.getStatus();
-            if (state.hasThirdLevel()) {
+            if (state.hasFifthLevel()) {
+                long sendMillis = getArrivalMillis(row) - Integer.toUnsignedLong(change.getStatusDelayMillis());
+                robot.timeline = robot.timeline.withRuns(runs -> runs.addOrderedStatus(
+                        bootId,
+                        change.getStatus(),
+                        state.toEpochSeconds(sendMillis),
+                        state.toEpochSeconds(state.clockMillis),
+                        robot.cohortId));
+            } else if (state.hasThirdLevel()) {
                 robot.timeline = robot.timeline.withRuns(runs -> runs.addStatus(
                         state.toEpochSeconds(getArrivalMillis(row)),
                         state.toEpochSeconds(state.clockMillis),

@@ -91,6 +91,88 @@ class ModelTimelineTest {
         assertThat(listChanges()).containsExactly(tuple(0L, GOOD), tuple(33L, 0L), tuple(expectedSecond, GOOD));
     }
 
+    /** The status without a model waited at the gateway, and the one after the load has expired there. */
+    @ParameterizedTest
+    @CsvSource({"4, 55", "5, 41"})
+    void reportsThatOvertookAStatusDateTheReturnOfTheirModel(int featureLevel, long expectedSecond) throws IOException {
+        partition = TestPartition.createAtLevel(featureLevel);
+        connectRobot();
+        partition.clockMillis = 100_000;
+        sendReports(GOOD, 80, 88);
+        sendReports(GOOD, 41, 60);
+        sendReports(GOOD, 61, 79);
+        partition.restartFromSnapshot();
+
+        sendStatus(0, 60_000);
+        sendStatus(GOOD, 45_000);
+
+        assertThat(listChanges()).containsExactly(tuple(0L, GOOD), tuple(40L, 0L), tuple(expectedSecond, GOOD));
+    }
+
+    @Test
+    void keepsAStopBetweenReportsThatOvertookItsStatus() {
+        partition.clockMillis = 100_000;
+        sendReports(GOOD, 20, 39);
+        sendReports(GOOD, 61, 88);
+
+        sendStatus(0, 60_000);
+        sendStatus(GOOD, 40_000);
+
+        assertThat(listChanges()).containsExactly(tuple(0L, GOOD), tuple(40L, 0L), tuple(60L, GOOD));
+    }
+
+    @Test
+    void statusFromJustBeforeASwitchDoesNotEndLaterReports() {
+        partition.clockMillis = 100_000;
+        sendStatus(0, 58_000);
+
+        sendReports(CANDIDATE, 40, 65);
+
+        assertThat(listChanges()).containsExactly(tuple(0L, GOOD), tuple(42L, 0L), tuple(42L, CANDIDATE));
+    }
+
+    /** The first status waited 2 s in the socket of a paused partition leader, which its age omits. */
+    @Test
+    void statusNeverPrecedesAnEarlierOneOfItsBoot() {
+        partition.clockMillis = 30_000;
+        sendStatus(GOOD, 0);
+        sendReports(CANDIDATE, 29, 29);
+
+        sendStatus(CANDIDATE, 1000);
+
+        assertThat(listChanges()).endsWith(tuple(30L, CANDIDATE));
+    }
+
+    @Test
+    void statusThatWaitedInTheNetworkIsDatedByItsSending() {
+        partition.clockMillis = 54_000;
+        SummaryRow.Builder frame = TestFleet.createSummaryFrame(0, 2, 0)
+                .setStatus(RobotStatus.newBuilder().setSequence(2).setRunningModelId(CANDIDATE));
+
+        partition.applySummaries(1, frame.setStatusDelayMillis(14_000));
+
+        assertThat(listChanges()).containsExactly(tuple(0L, GOOD), tuple(40L, CANDIDATE));
+    }
+
+    /** The status of the switch to the candidate has expired at the gateway. */
+    @ParameterizedTest
+    @CsvSource({"4, 51", "5, 60"})
+    void reportsThatWaitedAtTheGatewayDateTheEndOfTheirModel(int featureLevel, long expectedSecond) {
+        partition = TestPartition.createAtLevel(featureLevel);
+        connectRobot();
+        partition.clockMillis = 62_000;
+        sendStatus(GOOD, 0);
+        sendReports(CANDIDATE, 20, 50);
+
+        for (int second = 53; second < 60; second++) {
+            ReportRow.Builder frame = TestFleet.createReportFrame(0, second, 1);
+            frame.getBlockBuilder().setModelId(CANDIDATE).setAgeMillis(0);
+            partition.applyReports(frame.setWaitMillis((int) partition.clockMillis - 1000 * second));
+        }
+
+        assertThat(listChanges()).containsExactly(tuple(0L, GOOD), tuple(20L, CANDIDATE), tuple(expectedSecond, GOOD));
+    }
+
     /** The log clock stands still while all replicas are down, so a frame that waited seems older than the last one. */
     @Test
     void hasAStatusThatWaitedAtAnotherGatewayDuringAnOutage() {

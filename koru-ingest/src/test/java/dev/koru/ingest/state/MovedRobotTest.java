@@ -160,6 +160,24 @@ class MovedRobotTest {
                 .isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"900000, 0", "0, -900000"})
+    void wrongWallClockDoesNotGiveNewEventsToTheFormerCohort(long moveErrorMillis, long eventErrorMillis)
+            throws IOException {
+        partition.wallClockErrorMillis = moveErrorMillis;
+        partition.moveRobot(ROBOT_ID, OTHER_COHORT_ID);
+        partition.restartFromSnapshot();
+        partition.clockMillis += 60_000;
+        partition.wallClockErrorMillis = eventErrorMillis;
+
+        sendThreeTakeovers(false, 0);
+
+        assertThat(readCandidateCounts(TestFleet.CANARY_COHORT_ID).getTotalCount(BuiltInMetrics.TAKEOVER))
+                .isZero();
+        assertThat(readCandidateCounts(OTHER_COHORT_ID).getRawCount(BuiltInMetrics.TAKEOVER))
+                .isEqualTo(3);
+    }
+
     @Test
     void eventsCountUntilTheGatewayLearnsOfTheMove() {
         partition.moveRobot(ROBOT_ID, RobotState.NO_COHORT);

@@ -37,6 +37,7 @@ final class TestPartition implements SegmentSink {
     final PartitionStateMachine stateMachine = new PartitionStateMachine(this, new PartitionStateMachine.Listener() {});
     SegmentCatalog catalog = SegmentCatalog.EMPTY;
     long clockMillis;
+    long wallClockErrorMillis;
     long term = 1;
     int featureLevel = FeatureLevels.MAX_SUPPORTED;
     List<UnwrittenSegment> unwrittenSegments = List.of();
@@ -102,7 +103,7 @@ final class TestPartition implements SegmentSink {
                 .setFeatureLevel(featureLevel)
                 .setSealThresholdBytes(4096)
                 .setClockMillis(clockMillis)
-                .setEpochMillis(1_000_000 + clockMillis)
+                .setEpochMillis(1_000_000 + clockMillis + wallClockErrorMillis)
                 .mergeFrom(entry.build())
                 .build();
         return stateMachine.apply(

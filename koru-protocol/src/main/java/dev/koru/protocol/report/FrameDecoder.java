@@ -7,6 +7,9 @@ import dev.koru.protocol.wire.Summary;
 
 /** The gateway's side of one connection, and the inverse of {@link FrameEncoder}. Not thread-safe. */
 public final class FrameDecoder {
+    /** The time in transit is an upper bound, so a status is dated by its arrival unless the bound exceeds this. */
+    private static final long USUAL_TRANSIT_MILLIS = 1000;
+
     private final long sessionStartMillis;
     private ByteString names = ByteString.EMPTY;
     private ByteString siteName = ByteString.EMPTY;
@@ -33,7 +36,8 @@ public final class FrameDecoder {
      */
     public ReportFrame decodeFrame(ReportFrame frame, long nowMillis) {
         long transitMillis = frame.hasSessionMillis() ? getTransitMillis(frame.getSessionMillis(), nowMillis) : 0;
-        ReportFrame.Builder decoded = frame.toBuilder();
+        ReportFrame.Builder decoded =
+                frame.toBuilder().setStatusDelayMillis((int) Math.max(0, transitMillis - USUAL_TRANSIT_MILLIS));
         for (int index = 0; index < frame.getSummariesCount(); index++) {
             Summary summary = frame.getSummaries(index);
             decoded.setSummaries(

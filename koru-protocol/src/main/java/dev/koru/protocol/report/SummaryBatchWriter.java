@@ -28,7 +28,8 @@ public final class SummaryBatchWriter extends BatchWriter {
     /** Adds the summaries and the status of {@code frame}. */
     public void addFrame(int robotId, long bootId, int waitMillis, ReportFrame frame) {
         if (frame.hasStatus()) {
-            batch.addChanges(createChange().setStatus(frame.getStatus()));
+            batch.addChanges(
+                    createChange().setStatus(frame.getStatus()).setStatusDelayMillis(frame.getStatusDelayMillis()));
         }
         if (frame.getSummariesCount() == 0) {
             addRow(robotId, bootId, waitMillis, Summary.getDefaultInstance(), 0);

@@ -1,0 +1,75 @@
+package dev.koru.ingest.state;
+
+import dev.koru.ingest.proto.StoredModelChanges;
+import dev.koru.ingest.proto.StoredModelChanges.LastStatus;
+import dev.koru.ingest.proto.StoredModelChanges.ReportPeriod;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The last status and the latest periods of consecutive reports, whose times {@link ModelRuns} loses when it merges them. */
+final class RecentEvidence {
+    private static final int MAX_PERIOD_COUNT = 4;
+
+    /** Reports that are further apart leave time for a restart or another model. */
+    private static final long MAX_GAP_SECONDS = 2;
+
+    private final List<ReportPeriod> periods;
+    private @Nullable LastStatus lastStatus;
+
+    RecentEvidence(StoredModelChanges stored) {
+        periods = new ArrayList<>(stored.getReportPeriodsList());
+        lastStatus = stored.hasLastStatus() ? stored.getLastStatus() : null;
+    }
+
+    /**
+     * Returns the time of a status, which is not before that of an earlier one of its boot. Drops the periods that ended
+     * before it, or that a wrong wall clock has dated after {@code nowSeconds}.
+     */
+    long recordStatus(long bootId, long sequence, long sendSeconds, long nowSeconds) {
+        long seconds = lastStatus != null && lastStatus.getBootId() == bootId && lastStatus.getSequence() < sequence
+                ? Math.max(sendSeconds, Math.min(lastStatus.getEpochSeconds(), nowSeconds))
+                : sendSeconds;
+        lastStatus = LastStatus.newBuilder()
+                .setBootId(bootId)
+                .setSequence(sequence)
+                .setEpochSeconds(seconds)
+                .build();
+        periods.removeIf(period -> period.getLastSeconds() < seconds || period.getLastSeconds() > nowSeconds);
+        return seconds;
+    }
+
+    void recordReports(long firstSeconds, long lastSeconds, long modelId) {
+        ReportPeriod.Builder merged = ReportPeriod.newBuilder()
+                .setModelId(modelId)
+                .setFirstSeconds(firstSeconds)
+                .setLastSeconds(lastSeconds);
+        for (ReportPeriod period : List.copyOf(periods)) {
+            if (period.getModelId() == modelId
+                    && period.getFirstSeconds() <= lastSeconds + MAX_GAP_SECONDS
+                    && period.getLastSeconds() >= firstSeconds - MAX_GAP_SECONDS) {
+                merged.setFirstSeconds(Math.min(merged.getFirstSeconds(), period.getFirstSeconds()))
+                        .setLastSeconds(Math.max(merged.getLastSeconds(), period.getLastSeconds()));
+                periods.remove(period);
+            }
+        }
+        periods.add(merged.build());
+        periods.sort(Comparator.comparingLong(ReportPeriod::getLastSeconds));
+        if (periods.size() > MAX_PERIOD_COUNT) {
+            periods.remove(0);
+        }
+    }
+
+    /** Returns the periods in time order. */
+    List<ReportPeriod> listReportPeriods() {
+        return periods;
+    }
+
+    void writeTo(StoredModelChanges.Builder stored) {
+        stored.addAllReportPeriods(periods);
+        if (lastStatus != null) {
+            stored.setLastStatus(lastStatus);
+        }
+    }
+}
