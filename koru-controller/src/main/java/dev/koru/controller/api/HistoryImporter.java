@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 /** Validates a history file, and sends each partition the days of its cohorts. */
 record HistoryImporter(PartitionCaller partitions, Executor worker) {
     private static final Duration MAX_PERIOD = Duration.ofDays(1);
+    private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(5);
     private static final Duration KEPT_DURATION = Duration.ofDays(FleetHistory.MAX_AGE_DAYS + 1);
     private static final int COHORTS_PER_BATCH = 500;
 
@@ -79,7 +80,7 @@ record HistoryImporter(PartitionCaller partitions, Executor worker) {
                             "cohort " + Validation.quote(String.join("/", cohortKey)) + " is not in the inventory");
                 }
                 Validation.requireRange("duration_seconds", row.durationSeconds(), 1, MAX_PERIOD.toSeconds());
-                if (row.startTime().isAfter(now.plus(MAX_PERIOD))) {
+                if (row.startTime().isAfter(now.plus(MAX_CLOCK_SKEW))) {
                     throw ApiException.invalid("start_time " + row.startTime() + " is in the future");
                 }
                 Map<Integer, Long> customCounts = new HashMap<>();
