@@ -110,7 +110,7 @@ final class NettyNetwork implements Network {
                 // Lets a restarting node bind a port that this socket took as its ephemeral port.
                 .option(ChannelOption.SO_REUSEADDR, true)
                 // A close discards unsent frames. The kernel would deliver them after an outage, with stale ages.
-                .option(ChannelOption.SO_LINGER, service.port() == Port.ROBOT ? 0 : -1)
+                .option(ChannelOption.SO_LINGER, service.port() == Port.ROBOT || service.port() == Port.INGEST ? 0 : -1)
                 .resolver(BackgroundResolver.GROUP)
                 .handler(createInitializer(
                         service.port(), tlsContexts.getClientContext(), service.maxResponseBytes(), connection));

@@ -1,5 +1,7 @@
 package dev.koru.netty;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -133,16 +135,17 @@ class NettyNetworkTest {
                 .contains("Connection refused");
     }
 
-    @Test
-    void robotClosesWithAResetThatDiscardsUnsentData() throws IOException {
+    @ParameterizedTest
+    @EnumSource(names = {"ROBOT", "INGEST"})
+    void senderOfReportsClosesWithAResetThatDiscardsUnsentData(Port port) throws IOException {
         try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             NodeAddress address = new NodeAddress(
-                    "", SystemEnvironment.LOOPBACK_HOST, server.getLocalPort() - Port.ROBOT.getOffset());
+                    "", SystemEnvironment.LOOPBACK_HOST, server.getLocalPort() - port.getOffset());
             CompletableFuture<Connection<ModelManifest>> connection = CompletableFuture.supplyAsync(
                     () -> environment
                             .getNetwork()
                             .connect(
-                                    createService(Port.ROBOT),
+                                    createService(port),
                                     address,
                                     eventLoop,
                                     new Listener(() -> {}, message -> {}, reason -> {})),
