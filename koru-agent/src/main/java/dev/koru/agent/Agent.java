@@ -1,5 +1,7 @@
 package dev.koru.agent;
 
+import org.jspecify.annotations.Nullable;
+import dev.koru.agent.report.LostModel;
 import dev.koru.agent.fencing.ModelSupervisor;
 import dev.koru.agent.link.GatewayLink;
 import dev.koru.agent.link.GatewaySource;
@@ -43,6 +45,7 @@ public final class Agent {
     private final FrameSender sender;
     private final ReportCollector collector;
     private final ModelSupervisor supervisor;
+    private final LostModel lostModel = new LostModel();
     private LongConsumer saveListener = sequence -> {};
     private long statusRefreshMillis = Long.MIN_VALUE;
 
@@ -79,7 +82,7 @@ public final class Agent {
         link.start();
     }
 
-    /** Tells the gate of the stop, disconnects, and runs {@code onDurable} once all is saved. No other call may follow. */
+    /** Tells the gate of the stop, disconnects, and runs {@code onDurable} once all is saved. Only backlogs and gaps may follow. */
     public void stop(Runnable onDurable) {
         AtomicInteger pendingStepCount = new AtomicInteger(2);
         Runnable onStepDone = () -> {
@@ -105,12 +108,15 @@ public final class Agent {
 
     /** Records a report that ends now, under the running model. Reports are numbered from 1 in submission order. */
     public void submitReport(HealthReport report) {
-        submitReport(report, eventLoop.getTimeMillis());
+        collector.addReport(report, eventLoop.getTimeMillis());
     }
 
-    /** Records a report that ended at {@code endMillis}, and has waited for the agent since. */
+    /**
+     * Records a report that ended at {@code endMillis}, and has waited for the agent since. Events that can have ended the run of
+     * a model count under that model.
+     */
     public void submitReport(HealthReport report, long endMillis) {
-        collector.addReport(report, endMillis);
+        collector.addReport(report, endMillis, lostModel.findModelId(report, endMillis));
     }
 
     /** Records adjacent past reports, the last of which ends now. They are stored, and the gate does not read them. */
@@ -129,6 +135,12 @@ public final class Agent {
      */
     public void submitNumberedGap(long clientId, long offset, int reportCount, Runnable onDurable) {
         collector.addNumberedGap(clientId, offset, reportCount, onDurable);
+    }
+
+    /** Runs {@code onDurable} once every submitted report and gap is durable. */
+    public void saveReports(Runnable onDurable) {
+        collector.closeSummary();
+        spool.saveBlocks(onDurable);
     }
 
     /** Returns the sequence number of the last submitted report. */
@@ -242,8 +254,9 @@ public final class Agent {
         }
 
         @Override
-        public void onModelChanged(long modelId, boolean granted) {
-            collector.setModel(modelId, granted);
+        public void onModelChanged(@Nullable String digest, boolean granted) {
+            lostModel.recordRunningModel(digest, eventLoop.getTimeMillis());
+            collector.setModel(digest == null ? 0 : ModelDigests.toModelId(digest), granted);
         }
 
         @Override

@@ -51,6 +51,7 @@ public final class SimulatedRobot {
     public GatewaySourceFactory gatewaySourceFactory;
     public UnaryOperator<Network> networkWrapper = network -> network;
     public Agent agent;
+    public EventLoop eventLoop;
     public MemoryControlProcess control;
 
     private final FakeCluster cluster;
@@ -76,6 +77,7 @@ public final class SimulatedRobot {
     public void start(Function<EventLoop, ControlProcess> controlFactory) {
         Environment environment = machine.start();
         EventLoop eventLoop = environment.createEventLoop("agent");
+        this.eventLoop = eventLoop;
         List<NodeAddress> gateways =
                 gatewayHosts.stream().map(name -> new NodeAddress("", name, 0)).toList();
         AgentConfig config = new AgentConfig(

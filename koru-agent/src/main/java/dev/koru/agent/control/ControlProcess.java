@@ -18,7 +18,10 @@ public interface ControlProcess {
         /** The model failed to load, or the process crashed while running it. */
         void onModelFailed(String digest);
 
-        /** The switch under the permit has ended without its model. {@link #onModelFailed} or {@link #onSwitchDeclined} follows. */
+        /** The switch under the permit has passed its grant deadline, so the robot has left its previous model. */
+        default void onSwitchStarted(String digest) {}
+
+        /** The control process has given up its permit. That is no failure, unless {@link #onModelFailed} follows. */
         default void onSwitchAborted() {}
 
         /** The process may have declined the aborted switch because of its grant deadline, so that is no evidence against the model. */

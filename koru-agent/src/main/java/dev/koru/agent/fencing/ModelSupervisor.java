@@ -48,8 +48,8 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
         void onStatus(RobotStatus status);
 
-        /** {@code granted} is false for a revert. */
-        void onModelChanged(long modelId, boolean granted);
+        /** {@code digest} is null if no model runs. {@code granted} is false for a revert. */
+        void onModelChanged(@Nullable String digest, boolean granted);
 
         /** {@code signal} has a model and one flag, and its origin and age if it is from an earlier run. */
         void onSignal(Summary.Builder signal);
@@ -249,6 +249,11 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     }
 
     @Override
+    public void onSwitchStarted(String digest) {
+        listener.onModelChanged(digest, true);
+    }
+
+    @Override
     public void onSwitchAborted() {
         endLease();
         reconcile();
@@ -399,7 +404,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     private void setRunningDigest(@Nullable String digest) {
         monitor.setRunningDigest(digest);
         planner.onModelRunning(digest);
-        listener.onModelChanged(StatusPublisher.toModelId(digest), lease != null);
+        listener.onModelChanged(digest, lease != null);
         if (stopped || digest == null) {
             state.clearRunningModel();
         } else {

@@ -1,5 +1,6 @@
 package dev.koru.agent.report;
 
+import java.util.OptionalLong;
 import com.google.protobuf.ByteString;
 import dev.koru.agent.storage.SpoolBlock;
 import dev.koru.protocol.TokenBucket;
@@ -68,6 +69,14 @@ public final class ReportCollector {
         closeTimer = new DeadlineTimer(eventLoop, this::closeSummary);
         fullSummaryTimer = new DeadlineTimer(eventLoop, this::closeSummary);
         Arrays.fill(lastEventMillis, eventLoop.getTimeMillis() - QUIET_PERIOD_MILLIS);
+    }
+
+    /** Adds a report under {@code reportModelId}, or under the running model if that is empty. */
+    public void addReport(HealthReport report, long endMillis, OptionalLong reportModelId) {
+        long runningModelId = modelId;
+        setModel(reportModelId.orElse(runningModelId), false);
+        addReport(report, endMillis);
+        setModel(runningModelId, false);
     }
 
     public void addReport(HealthReport report, long endMillis) {

@@ -215,6 +215,28 @@ class HookSwitchTest implements ControlProcess.Listener {
         assertThat(readFile("calls")).isEqualTo("new\nnew");
     }
 
+    @Test
+    void switchHasStartedAtItsGrantDeadlineUnlessTheHookDeclinesGrants() throws Exception {
+        runModel("good");
+        writeHook("activate", "[[ $model != new ]] || { touch started; await release; exit 75; }; switch");
+        for (boolean hasDeclined : List.of(false, true)) {
+            Files.deleteIfExists(directory.resolve("started"));
+            Files.deleteIfExists(directory.resolve("release"));
+            events.clear();
+            waitUntil(() -> {
+                runOnLoop(() -> applyAssignment(createPermit("good", 2000, 600_000)));
+                return Files.exists(directory.resolve("started"));
+            });
+            long deadlineMillis = callOnLoop(eventLoop::getTimeMillis) + 2500;
+            waitUntil(() -> callOnLoop(eventLoop::getTimeMillis) > deadlineMillis);
+
+            assertThat(events.contains("started new")).isEqualTo(!hasDeclined);
+            runOnLoop(() -> applyAssignment(createPermit("good", -1, 600_000)));
+            Files.createFile(directory.resolve("release"));
+            waitUntil(() -> events.contains("running good"));
+        }
+    }
+
     /** {@code declineExitCode} is the hook's result for an expired deadline, and 0 if it does not check the deadline. */
     @ParameterizedTest
     @CsvSource({"1, declined new, failed new", "0, failed new, declined new", "75, failed new, declined new"})
@@ -427,6 +449,11 @@ class HookSwitchTest implements ControlProcess.Listener {
         } else {
             applyAssignment(new ModelAssignment(assignment.fallbackDigest(), null, null, null));
         }
+    }
+
+    @Override
+    public void onSwitchStarted(String digest) {
+        events.add("started " + digest);
     }
 
     @Override
