@@ -105,17 +105,20 @@ static bool send_number(koru_connection *connection, const char *type, const cha
     return koru_send_message(connection, message);
 }
 
-static void send_gap(koru_connection *connection, double report_count) {
-    if (report_count <= 0) {
-        return;
-    }
+static void send_gap_id(koru_connection *connection) {
     cJSON *message = koru_create_message("gap_id");
     require_allocation(cJSON_AddStringToObject(message, "client_id", connection->client_id));
     require_allocation(
         cJSON_AddNumberToObject(message, "offset", connection->gap_offset + connection->declared_report_count));
-    connection->declared_report_count += report_count;
     koru_send_message(connection, message);
-    send_number(connection, "gap", "report_count", report_count);
+}
+
+static void send_gap(koru_connection *connection, double report_count) {
+    if (report_count > 0) {
+        send_gap_id(connection);
+        connection->declared_report_count += report_count;
+        send_number(connection, "gap", "report_count", report_count);
+    }
 }
 
 /* The next agent reads the gaps in this directory. */
@@ -154,7 +157,6 @@ static void send_detach(koru_connection *connection) {
         append_bytes(&connection->unsent, DETACH_LINE, sizeof DETACH_LINE - 1);
         transfer_bytes(connection);
     }
-    koru_close_socket(&connection->socket);
 }
 
 static void open_connection(koru_connection *connection) {
@@ -164,8 +166,23 @@ static void open_connection(koru_connection *connection) {
     koru_open_socket(&connection->socket, connection->socket_path);
 }
 
-static void flush_queue(koru_connection *connection) {
-    int64_t deadline_millis = get_boot_time_millis() + CLOSE_TIMEOUT_MILLIS;
+static void discard_messages(koru_connection *connection, int timeout_millis) {
+    for (cJSON *message = koru_receive_message(connection, timeout_millis); message != NULL;
+         message = koru_receive_message(connection, 0)) {
+        cJSON_Delete(message);
+    }
+}
+
+static void wait_for_confirmation(koru_connection *connection, int64_t deadline_millis) {
+    discard_messages(connection, 0);
+    for (int64_t timeout_millis = deadline_millis - get_boot_time_millis();
+         connection->socket.open && connection->unconfirmed_report_count > 0 && timeout_millis > 0;
+         timeout_millis = deadline_millis - get_boot_time_millis()) {
+        discard_messages(connection, (int)timeout_millis);
+    }
+}
+
+static void flush_queue(koru_connection *connection, int64_t deadline_millis) {
     for (int64_t timeout_millis = CLOSE_TIMEOUT_MILLIS;
          connection->socket.open && connection->unsent.size > 0 && timeout_millis > 0;
          timeout_millis = deadline_millis - get_boot_time_millis()) {
@@ -187,9 +204,7 @@ koru_connection *koru_create_connection(const char *socket_path, const koru_call
 }
 
 void koru_destroy_connection(koru_connection *connection) {
-    for (cJSON *message; (message = koru_receive_message(connection, 0)) != NULL;) {
-        cJSON_Delete(message);
-    }
+    discard_messages(connection, 0);
     if (connection->owner_id != getpid()) {
         connection->unconfirmed_report_count = 0;
     }
@@ -197,14 +212,19 @@ void koru_destroy_connection(koru_connection *connection) {
         open_connection(connection);
         send_gap(connection, connection->unconfirmed_report_count);
     }
-    flush_queue(connection);
-    int report_count = truncate_queue(&connection->unsent);
-    if (!connection->socket.open && connection->unconfirmed_report_count > 0) {
-        create_gap_file(connection);
-    } else {
-        send_gap(connection, report_count);
+    int64_t deadline_millis = get_boot_time_millis() + CLOSE_TIMEOUT_MILLIS;
+    flush_queue(connection, deadline_millis);
+    if (connection->socket.open && connection->unconfirmed_report_count > 0) {
+        send_gap(connection, truncate_queue(&connection->unsent));
+        /* An agent that saves everything after the deadline deletes the gap file of this id. */
+        send_gap_id(connection);
     }
     send_detach(connection);
+    wait_for_confirmation(connection, deadline_millis);
+    if (connection->unconfirmed_report_count > 0) {
+        create_gap_file(connection);
+    }
+    koru_close_socket(&connection->socket);
     free(connection->socket_path);
     free(connection->received.bytes);
     free(connection->unsent.bytes);
@@ -244,6 +264,7 @@ bool koru_send_message(koru_connection *connection, cJSON *message) {
         /* The next connection declares the gap. */
         truncate_queue(&connection->unsent);
         send_detach(connection);
+        koru_close_socket(&connection->socket);
     }
     if (connection->socket.open) {
         char *line = require_allocation(cJSON_PrintUnformatted(message));

@@ -9,7 +9,7 @@ typedef struct koru_connection koru_connection;
 
 koru_connection *koru_create_connection(const char *socket_path, const koru_callbacks *callbacks);
 
-/* Detaches first. The reports that a frozen agent does not take in time become a gap. */
+/* Detaches first. The reports that the agent does not save in time become a gap. */
 void koru_destroy_connection(koru_connection *connection);
 
 bool koru_is_connected(const koru_connection *connection);

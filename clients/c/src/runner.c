@@ -7,6 +7,9 @@
 
 enum { WAIT_MILLIS = 500, WAIT_PERIOD_MILLIS = 10000, SAFE_POINT_PERIOD_MILLIS = 100, IDLE_POLL_PERIOD_MILLIS = 5000 };
 
+/* After this long without a read, renewals may have filled the socket's buffer. */
+enum { BACKLOG_TIMEOUT_MILLIS = 30000 };
+
 static const koru_digest NO_MODEL;
 
 struct koru_runner {
@@ -18,7 +21,8 @@ struct koru_runner {
     double confirmed_revert_sequence;
     int64_t next_safe_point_millis;
     int64_t next_wait_millis;
-    int64_t next_idle_poll_millis;
+    /* 0 before the first poll. */
+    int64_t last_poll_millis;
 };
 
 static void announce_running_model(koru_runner *runner) {
@@ -42,13 +46,36 @@ static void handle_message(koru_runner *runner, const cJSON *message) {
     }
 }
 
-static void process_messages(koru_runner *runner, int timeout_millis) {
-    runner->next_idle_poll_millis = get_boot_time_millis() + IDLE_POLL_PERIOD_MILLIS;
+/* Returns true if one of the messages is a status. */
+static bool handle_messages(koru_runner *runner, int timeout_millis) {
+    bool has_status = false;
     for (cJSON *message = koru_receive_message(runner->connection, timeout_millis); message != NULL;
          message = koru_receive_message(runner->connection, 0)) {
+        has_status |= koru_has_type(message, "status");
         handle_message(runner, message);
         cJSON_Delete(message);
     }
+    return has_status;
+}
+
+/* The status follows the assignment that the agent could not write to a full socket. */
+static void handle_backlog(koru_runner *runner) {
+    int64_t deadline_millis = get_boot_time_millis() + WAIT_MILLIS;
+    koru_send_message(runner->connection, koru_create_message("get_status"));
+    int64_t timeout_millis = WAIT_MILLIS;
+    while (koru_is_connected(runner->connection) && timeout_millis > 0 &&
+           !handle_messages(runner, (int)timeout_millis)) {
+        timeout_millis = deadline_millis - get_boot_time_millis();
+    }
+}
+
+static void process_messages(koru_runner *runner, int timeout_millis) {
+    int64_t now_millis = get_boot_time_millis();
+    if (now_millis - runner->last_poll_millis >= BACKLOG_TIMEOUT_MILLIS) {
+        handle_backlog(runner);
+    }
+    runner->last_poll_millis = now_millis;
+    handle_messages(runner, timeout_millis);
     if (!koru_is_connected(runner->connection)) {
         runner->assignment.preload = runner->assignment.permitted = NO_MODEL;
     }
@@ -115,7 +142,6 @@ koru_runner *koru_create_runner(const char *socket_path, const koru_callbacks *c
     }
     koru_runner *runner = require_allocation(calloc(1, sizeof *runner));
     runner->callbacks = *callbacks;
-    runner->next_idle_poll_millis = INT64_MAX;
     runner->connection = koru_create_connection(socket_path, &runner->callbacks);
     runner->loader = (koru_loader){.callbacks = &runner->callbacks, .connection = runner->connection};
     return runner;
@@ -137,9 +163,13 @@ bool koru_is_revert_due(koru_runner *runner) {
 }
 
 bool koru_send_report(koru_runner *runner, const koru_report *report) {
+    /* The first report needs a connection. */
+    if (runner->last_poll_millis == 0) {
+        process_messages(runner, 0);
+    }
     bool sent = koru_send_message(runner->connection, koru_create_report_message(report));
     /* An idle robot may only report, and must still reconnect and start its loads. */
-    if (get_boot_time_millis() >= runner->next_idle_poll_millis) {
+    if (get_boot_time_millis() - runner->last_poll_millis >= IDLE_POLL_PERIOD_MILLIS) {
         process_messages(runner, 0);
     }
     return sent;

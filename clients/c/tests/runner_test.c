@@ -80,7 +80,8 @@ static void test_stream_ends_although_a_forked_worker_lives(koru_runner *runner,
     assert(recv(agent, stream, sizeof stream - 1, MSG_WAITALL) > 0);
     assert(strstr(stream, "{\"type\":\"failed\",\"digest\":\"\"}"));
     assert(
-        strstr(stream, "\"counters\":{\"drop_count\":3},\"values\":{\"latency\":[4.5,null]}}\n{\"type\":\"detach\"}"));
+        strstr(stream, "\"counters\":{\"drop_count\":3},\"values\":{\"latency\":[4.5,null]}}\n{\"type\":\"gap_id\""));
+    assert(strstr(stream, "\"offset\":0}\n{\"type\":\"detach\"}"));
     kill(worker_id, SIGKILL);
     waitpid(worker_id, NULL, 0);
 }
@@ -234,17 +235,43 @@ static void test_forked_worker_declares_no_gap(koru_runner *runner, int server) 
     test_robot_that_only_reports_still_loads(runner, agent);
 }
 
-static void test_close_without_an_agent_leaves_its_gap_in_a_file(koru_runner *runner) {
+static void close_with_gap_file(koru_runner *runner, const char *pattern) {
     mkdir("runner_test.sock.gaps", 0700);
     koru_close_runner(runner);
     glob_t files;
-    assert(glob("runner_test.sock.gaps/*-2-1", 0, NULL, &files) == 0);
+    assert(glob(pattern, 0, NULL, &files) == 0);
     unlink(files.gl_pathv[0]);
     globfree(&files);
 }
 
+static void test_close_without_an_agent_leaves_its_gap_in_a_file(koru_runner *runner) {
+    close_with_gap_file(runner, "runner_test.sock.gaps/*-2-1");
+}
+
+/* The first report connects. */
+static void test_close_leaves_a_gap_for_what_the_agent_did_not_save(koru_runner *runner, int server) {
+    for (int index = 0; index < 3; index++) {
+        assert(koru_send_report(runner, &(koru_report){.interval_millis = 1}));
+    }
+    int agent = accept(server, NULL, NULL);
+    dprintf(agent, "{\"type\":\"saved\",\"report_count\":2}\n");
+    close_with_gap_file(runner, "runner_test.sock.gaps/*-0-1");
+    close(agent);
+}
+
+static void test_waits_for_the_backlog_after_a_long_pause(koru_runner *runner, int server) {
+    int agent = accept_connection(runner, server);
+    sleep(30);
+    koru_is_revert_due(runner);
+    char stream[4096] = "";
+    assert(recv(agent, stream, sizeof stream - 1, 0) > 0);
+    assert(strstr(stream, "{\"type\":\"get_status\"}"));
+    koru_close_runner(runner);
+    close(agent);
+}
+
 int main(void) {
-    alarm(120);
+    alarm(180);
     assert(koru_create_runner(ADDRESS.sun_path, &(koru_callbacks){0}) == NULL && errno == EINVAL);
     int server = socket(AF_UNIX, SOCK_STREAM, 0);
     assert(bind(server, (const struct sockaddr *)&ADDRESS, sizeof ADDRESS) == 0 && listen(server, 1) == 0);
@@ -272,6 +299,8 @@ int main(void) {
     runner = koru_create_runner(ADDRESS.sun_path, &callbacks);
     test_waits_for_the_assignment_of_a_new_agent(runner, accept_connection(runner, server), server);
     test_gap_keeps_its_offset_until_it_is_confirmed(runner, server);
+    test_waits_for_the_backlog_after_a_long_pause(koru_create_runner(ADDRESS.sun_path, &callbacks), server);
+    test_close_leaves_a_gap_for_what_the_agent_did_not_save(koru_create_runner(ADDRESS.sun_path, &callbacks), server);
     unlink(ADDRESS.sun_path);
     test_close_without_an_agent_leaves_its_gap_in_a_file(runner);
 }

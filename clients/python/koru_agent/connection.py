@@ -106,6 +106,7 @@ class AgentConnection:
             # The next connection declares the gap.
             self._truncate_queue()
             self._send_detach()
+            self.close()
         if self._socket is not None:
             self._unsent += _encode_message(message)
             self._transfer_bytes()
@@ -128,8 +129,19 @@ class AgentConnection:
             self._handle_message(message)
         return messages
 
+    def receive_backlog(self, timeout_seconds: float) -> list[Message]:
+        """Return all messages, including those that the agent could not write to a full socket."""
+        messages = self.receive_messages(0)
+        deadline = time.monotonic() + timeout_seconds
+        is_answered = not (self._attached and self.send_message({"type": "get_status"}))
+        while not is_answered and self.is_open() and time.monotonic() < deadline:
+            received = self.receive_messages(max(0, deadline - time.monotonic()))
+            is_answered = any(message["type"] == "status" for message in received)
+            messages += received
+        return messages
+
     def detach(self) -> None:
-        """Close in order. The reports that a frozen agent does not take in time become a gap."""
+        """Close in order. The reports that the agent does not save in time become a gap."""
         self.receive_messages(0)
         if self._socket is None and self._unconfirmed_report_count > 0:
             self._open_socket()
@@ -140,11 +152,15 @@ class AgentConnection:
             poller.register(self._socket, select.POLLOUT)
             poller.poll(max(0, deadline - time.monotonic()) * 1000)
             self._transfer_bytes()
-        if self._socket is None:
-            self._create_gap_file()
-        else:
+        if self._socket is not None and self._unconfirmed_report_count > 0:
             self._send_gap(self._truncate_queue())
+            # An agent that saves everything after the deadline deletes the gap file of this id.
+            self._send_gap_id()
         self._send_detach()
+        while self.is_open() and self._unconfirmed_report_count > 0 and time.monotonic() < deadline:
+            self.receive_messages(max(0, deadline - time.monotonic()))
+        self.receive_messages(0)
+        self._create_gap_file()
         self.abandon()
 
     def abandon(self) -> None:
@@ -161,10 +177,13 @@ class AgentConnection:
 
     def _send_gap(self, report_count: int) -> None:
         if report_count > 0:
-            offset = self._gap_offset + self._declared_report_count
+            self._send_gap_id()
             self._declared_report_count += report_count
-            self.send_message({"type": "gap_id", "client_id": self._client_id, "offset": offset})
             self.send_message({"type": "gap", "report_count": report_count})
+
+    def _send_gap_id(self) -> None:
+        offset = self._gap_offset + self._declared_report_count
+        self.send_message({"type": "gap_id", "client_id": self._client_id, "offset": offset})
 
     def _create_gap_file(self) -> None:
         if self._unconfirmed_report_count > 0:
@@ -189,7 +208,6 @@ class AgentConnection:
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, MAX_UNSENT_BYTES)
             self._unsent += _encode_message({"type": "detach"})
             self._transfer_bytes()
-        self.close()
 
     def _open_socket(self) -> None:
         self._socket = client = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)

@@ -16,6 +16,8 @@ WAIT_SECONDS = 0.5
 WAIT_PERIOD_SECONDS = 10.0
 SAFE_POINT_PERIOD_SECONDS = 0.1
 IDLE_POLL_PERIOD_SECONDS = 5.0
+# After this long without a read, renewals may have filled the socket's buffer.
+BACKLOG_TIMEOUT_SECONDS = 30.0
 
 logger = logging.getLogger(__name__)
 
@@ -42,7 +44,8 @@ class ModelRunner(Generic[Model]):
         self._confirmed_revert_sequence: int | None = None
         self._next_safe_point_time = 0.0
         self._next_wait_time = 0.0
-        self._next_idle_poll_time = math.inf
+        self._next_idle_poll_time = 0.0
+        self._backlog_time = math.inf
 
     def select_model(self) -> Model | None:
         """Return the model to run until the next safe point, or None to keep the robot still.
@@ -67,6 +70,9 @@ class ModelRunner(Generic[Model]):
 
         A report that the agent does not save becomes part of a gap in the cluster's totals.
         """
+        # The first report needs a connection.
+        if self._next_idle_poll_time == 0:
+            self._process_messages()
         is_sent = self._connection.send_report(report)
         # An idle robot may only report, and must still reconnect and start its loads.
         if time.monotonic() >= self._next_idle_poll_time:
@@ -82,15 +88,20 @@ class ModelRunner(Generic[Model]):
     def close(self) -> None:
         """Detach. The agent counts an exit without this call as a crash of the running model.
 
-        It waits up to 2 s for a frozen agent to take the queued reports.
+        It waits up to 2 s for the agent to save the last reports.
         """
         self._next_idle_poll_time = math.inf
         self._connection.detach()
 
     def _process_messages(self, timeout_seconds: float = 0) -> None:
         self._next_idle_poll_time = time.monotonic() + IDLE_POLL_PERIOD_SECONDS
+        if time.monotonic() < self._backlog_time:
+            messages = self._connection.receive_messages(timeout_seconds)
+        else:
+            messages = self._connection.receive_backlog(WAIT_SECONDS)
+        self._backlog_time = time.monotonic() + BACKLOG_TIMEOUT_SECONDS
         stop_reasons = []
-        for message in self._connection.receive_messages(timeout_seconds):
+        for message in messages:
             if message["type"] == "assignment":
                 self._assignment = Assignment.parse_message(message)
                 if self._assignment.revert_sequence != self._confirmed_revert_sequence:

@@ -234,10 +234,58 @@ class ModelRunnerTest(unittest.TestCase):
         for _ in range(5000):
             self.runner.send_report(HealthReport(1, working=True))
         self.runner.close()
-        *messages, gap_id, gap, detach = self.read_remaining_messages()
+        *messages, gap_id, gap, last_gap_id, detach = self.read_remaining_messages()
         report_count = sum(message["type"] == "report" for message in messages)
         self.assertEqual([gap_id, gap], create_gap(5000 - report_count, offset=0))
+        self.assertEqual(last_gap_id["client_id"], gap_id["client_id"])
         self.assertEqual(detach, {"type": "detach"})
+
+    def close_with_saved_reports(self, saved_count: int) -> list[str]:
+        """Close after three reports, and return the names of the gap files."""
+
+        def confirm_reports() -> None:
+            with self.agent.makefile() as stream:
+                next(line for line in stream if "detach" in line)
+            self.agent.sendall(b'{"type": "saved", "report_count": %d}\n' % saved_count)
+            self.agent.close()
+
+        (self.directory / "socket.gaps").mkdir()
+        for _ in range(3):
+            self.runner.send_report(HealthReport(1000, working=True))
+        thread = threading.Thread(target=confirm_reports)
+        thread.start()
+        self.addCleanup(thread.join)
+        with mock.patch("koru_agent.connection.CLOSE_TIMEOUT_SECONDS", TIMEOUT_SECONDS):
+            self.runner.close()
+        return [path.name for path in (self.directory / "socket.gaps").iterdir()]
+
+    def test_close_leaves_no_gap_once_the_agent_has_saved_every_report(self) -> None:
+        self.assertEqual(self.close_with_saved_reports(3), [])
+
+    def test_close_leaves_a_gap_for_what_an_exiting_agent_did_not_save(self) -> None:
+        (name,) = self.close_with_saved_reports(2)
+        self.assertRegex(name, "^[0-9a-f]{16}-0-1$")
+
+    def test_first_report_connects(self) -> None:
+        runner = ModelRunner(self.directory / "socket", load_model, self.stop_reasons.append)
+        self.addCleanup(runner.close)
+        self.assertTrue(runner.send_report(HealthReport(1000, working=False)))
+
+    def test_waits_for_the_latest_lease_after_a_long_pause(self) -> None:
+        def send_backlog() -> None:
+            with self.agent.makefile() as stream:
+                next(line for line in stream if "get_status" in line)
+            permit = {"digest": "new", "grant_deadline_millis": 0, "lease_deadline_millis": 9000}
+            self.send_assignment(preload_digest="new", permit=permit)
+            self.agent.sendall(b'{"type": "status"}\n')
+
+        self.grant_new_model()
+        with mock.patch("koru_agent.runner.BACKLOG_TIMEOUT_SECONDS", 0):
+            self.assertEqual(self.runner.select_model(), "new model")
+        self.clock.return_value = 6000
+        threading.Thread(target=send_backlog, daemon=True).start()
+        with mock.patch("koru_agent.runner.WAIT_SECONDS", TIMEOUT_SECONDS):
+            self.assertEqual(self.runner.select_model(), "new model")
 
     def test_overflow_of_the_queue_is_no_crash(self) -> None:
         while self.runner.send_report(HealthReport(1, working=True)):

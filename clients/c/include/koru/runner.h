@@ -67,7 +67,7 @@ bool koru_send_report(koru_runner *runner, const koru_report *report);
 void koru_report_failure(koru_runner *runner);
 
 /* Detaches, waits for loads in progress, and frees everything. The agent counts an exit without it as a crash. It waits
- * up to 2 s for a frozen agent to take the queued reports. */
+ * up to 2 s for the agent to save the last reports. */
 void koru_close_runner(koru_runner *runner);
 
 #ifdef __cplusplus

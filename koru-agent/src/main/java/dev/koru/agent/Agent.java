@@ -1,11 +1,10 @@
 package dev.koru.agent;
 
-import org.jspecify.annotations.Nullable;
-import dev.koru.agent.report.LostModel;
 import dev.koru.agent.fencing.ModelSupervisor;
 import dev.koru.agent.link.GatewayLink;
 import dev.koru.agent.link.GatewaySource;
 import dev.koru.agent.report.FrameSender;
+import dev.koru.agent.report.LostModel;
 import dev.koru.agent.report.ReportCollector;
 import dev.koru.agent.report.ReportSpool;
 import dev.koru.agent.storage.ModelSlot;
@@ -29,6 +28,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a robot's agent. It has no threads and does no I/O of its own, so the daemon and the simulators run the

@@ -55,8 +55,13 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
     public SystemEnvironment(Path dataDirectory, Credentials credentials, String bindHost, int basePort)
             throws IOException {
-        this.disk = LocalDisk.open(dataDirectory);
-        NativeLibraries.selectDirectory(dataDirectory);
+        this(LocalDisk.open(dataDirectory), credentials, bindHost, basePort);
+    }
+
+    public SystemEnvironment(LocalDisk disk, Credentials credentials, String bindHost, int basePort)
+            throws IOException {
+        this.disk = disk;
+        NativeLibraries.selectDirectory(disk.getDirectory());
         this.network = new NettyNetwork(new TlsContexts(credentials), bindHost, basePort);
     }
 

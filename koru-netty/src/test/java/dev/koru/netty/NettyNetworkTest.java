@@ -1,7 +1,5 @@
 package dev.koru.netty;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,6 +32,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class NettyNetworkTest {
     private static final ClusterAuthority AUTHORITY = ClusterAuthority.create();
@@ -139,8 +139,8 @@ class NettyNetworkTest {
     @EnumSource(names = {"ROBOT", "INGEST"})
     void senderOfReportsClosesWithAResetThatDiscardsUnsentData(Port port) throws IOException {
         try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            NodeAddress address = new NodeAddress(
-                    "", SystemEnvironment.LOOPBACK_HOST, server.getLocalPort() - port.getOffset());
+            NodeAddress address =
+                    new NodeAddress("", SystemEnvironment.LOOPBACK_HOST, server.getLocalPort() - port.getOffset());
             CompletableFuture<Connection<ModelManifest>> connection = CompletableFuture.supplyAsync(
                     () -> environment
                             .getNetwork()

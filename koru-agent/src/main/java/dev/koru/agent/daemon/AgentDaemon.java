@@ -64,7 +64,8 @@ public final class AgentDaemon implements Closeable {
         directoryLock = new DirectoryLock(LocalDisk.open(directory.root()));
         Credentials credentials = startupFiles.loadCredentials();
         createDirectories(directory);
-        environment = new SystemEnvironment(directory.getDataDirectory(), credentials);
+        environment = new SystemEnvironment(
+                LocalDisk.openLazily(directory.getDataDirectory()), credentials, SystemEnvironment.LOOPBACK_HOST, 0);
         eventLoop = new BootTimeEventLoop(environment.createEventLoop("agent"));
         prepareDataDirectory(environment.getDisk(), credentials.identity().getName());
         DiskStorage storage = new DiskStorage(
@@ -119,9 +120,12 @@ public final class AgentDaemon implements Closeable {
             describeInstallation(changed);
             backupWorker.execute(() -> startupFiles.backUpCredentials(changed));
         });
+        GapFiles gapFiles = new GapFiles(directory.getGapDirectory(), agent, eventLoop, backupWorker);
         socket = ControlSocket.listen(
-                directory.getSocketFile(), eventLoop, new RequestDispatcher(agent, control, renewer::findFailure));
-        new GapFiles(directory.getGapDirectory(), agent, eventLoop, backupWorker).start();
+                directory.getSocketFile(),
+                eventLoop,
+                new RequestDispatcher(agent, control, gapFiles, renewer::findFailure));
+        gapFiles.start();
         renewer.start(
                 environment,
                 eventLoop,
@@ -135,8 +139,9 @@ public final class AgentDaemon implements Closeable {
     @Override
     public void close() throws IOException {
         try (directoryLock;
-                environment) {
-            socket.close();
+                environment;
+                socket) {
+            socket.beginShutdown();
             CompletableFuture<Boolean> saved = new CompletableFuture<>();
             CompletableFuture.supplyAsync(
                             () -> {

@@ -11,7 +11,9 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -31,6 +33,7 @@ public final class ControlSocket implements Closeable {
     private final RequestDispatcher dispatcher;
 
     private final Semaphore clientPermits = new Semaphore(MAX_CLIENTS);
+    private final Set<SocketClient> clients = ConcurrentHashMap.newKeySet();
 
     private ControlSocket(ServerSocketChannel server, EventLoop eventLoop, RequestDispatcher dispatcher) {
         this.server = server;
@@ -66,10 +69,17 @@ public final class ControlSocket implements Closeable {
         }
     }
 
-    /** Stops accepting clients and handling requests. */
+    /** Accepts no further client, and ignores the requests about models. Reports and gaps are still spooled. */
+    public void beginShutdown() throws IOException {
+        eventLoop.execute(dispatcher::beginShutdown);
+        server.close();
+    }
+
+    /** Disconnects the clients, so that they declare their further reports as a gap. */
     @Override
     public void close() throws IOException {
         server.close();
+        clients.forEach(SocketClient::close);
     }
 
     private void acceptClients() {
@@ -77,9 +87,11 @@ public final class ControlSocket implements Closeable {
             clientPermits.acquireUninterruptibly();
             try {
                 SocketClient client = new SocketClient(server.accept());
+                clients.add(client);
                 startThread("control-read", () -> readRequests(client));
                 startThread("control-write", () -> {
                     client.writeResponses();
+                    clients.remove(client);
                     clientPermits.release();
                 });
             } catch (IOException e) {
@@ -98,9 +110,7 @@ public final class ControlSocket implements Closeable {
                 requestPermit.acquireUninterruptibly();
                 eventLoop.execute(() -> {
                     requestPermit.release();
-                    if (server.isOpen()) {
-                        task.run();
-                    }
+                    task.run();
                 });
             }
         } catch (IOException e) {

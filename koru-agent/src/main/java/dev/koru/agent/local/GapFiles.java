@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The gaps of clients that closed while no agent ran. Each is an empty file whose name has a {@link
+ * The gaps of clients that closed without a confirmation. Each is an empty file whose name has a {@link
  * ControlRequest.GapId} and the report count, so that it appears atomically and needs no read permission. Submitting one twice is harmless.
  */
 public final class GapFiles {
@@ -47,6 +47,18 @@ public final class GapFiles {
         eventLoop.schedule(SECOND_SCAN_DELAY, this::scanDirectory);
     }
 
+    /** Call it once every report and gap of the client is durable, which it may have timed out waiting for. */
+    void deleteFiles(String clientId) {
+        BlockingCall.submit(
+                worker,
+                eventLoop,
+                this::listFiles,
+                files -> files.stream()
+                        .filter(file -> String.valueOf(file.getFileName()).startsWith(clientId))
+                        .forEach(this::deleteFile),
+                this::logFailure);
+    }
+
     private void scanDirectory() {
         BlockingCall.submit(
                 worker, eventLoop, this::listFiles, files -> files.forEach(this::submitGap), this::logFailure);
@@ -69,9 +81,12 @@ public final class GapFiles {
                     HexFormat.fromHexDigitsToLong(name.group("clientId")),
                     Long.parseLong(name.group("offset")),
                     Integer.parseInt(name.group("reportCount")),
-                    () -> BlockingCall.submit(
-                            worker, eventLoop, () -> Files.deleteIfExists(file), deleted -> {}, this::logFailure));
+                    () -> deleteFile(file));
         }
+    }
+
+    private void deleteFile(Path file) {
+        BlockingCall.submit(worker, eventLoop, () -> Files.deleteIfExists(file), deleted -> {}, this::logFailure);
     }
 
     private void logFailure(IOException failure) {

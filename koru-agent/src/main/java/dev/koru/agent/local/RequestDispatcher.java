@@ -7,6 +7,7 @@ import dev.koru.protocol.wire.RobotStatus;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -22,23 +23,31 @@ public final class RequestDispatcher {
 
     private final Agent agent;
     private final LocalControlProcess control;
+    private final GapFiles gapFiles;
     private final Supplier<Optional<String>> daemonProblem;
     private final ReportClock reportClock;
     private final Map<SocketClient, ReportConfirmer> confirmers = new LinkedHashMap<>();
     private final Map<SocketClient, ControlRequest.GapId> nextGapIds = new HashMap<>();
+    private boolean shuttingDown;
     private String omission = "";
     private long omissionExpiryMillis = Long.MIN_VALUE;
 
     /** {@code daemonProblem} adds to the cause in the status. */
-    public RequestDispatcher(Agent agent, LocalControlProcess control, Supplier<Optional<String>> daemonProblem) {
+    public RequestDispatcher(
+            Agent agent, LocalControlProcess control, GapFiles gapFiles, Supplier<Optional<String>> daemonProblem) {
         this.agent = agent;
         this.control = control;
+        this.gapFiles = gapFiles;
         this.daemonProblem = daemonProblem;
         reportClock = new ReportClock(control.eventLoop);
     }
 
     void start() {
         agent.setSaveListener(this::confirmReports);
+    }
+
+    void beginShutdown() {
+        shuttingDown = true;
     }
 
     void onClientClosed(SocketClient client) {
@@ -52,9 +61,15 @@ public final class RequestDispatcher {
         client.recordRequest(control.eventLoop.getTimeMillis());
         if (request instanceof ControlRequest.Report report) {
             HealthReport healthReport = report.toHealthReport(this::recordOmission);
-            control.onReport(healthReport);
-            agent.submitReport(
-                    healthReport, reportClock.estimateEndMillis(client, healthReport.intervalMillis(), burstLineCount));
+            if (shuttingDown) {
+                // A summary after the stop signal would make the silence that follows count as evidence.
+                agent.submitBacklog(List.of(healthReport));
+            } else {
+                control.onReport(healthReport);
+                agent.submitReport(
+                        healthReport,
+                        reportClock.estimateEndMillis(client, healthReport.intervalMillis(), burstLineCount));
+            }
             if (report.confirm()) {
                 requestConfirmation(client, 1);
             }
@@ -65,7 +80,13 @@ public final class RequestDispatcher {
         } else if (request instanceof ControlRequest.GetStatus) {
             client.send(createStatus());
         } else {
-            control.handleRequest(client, request);
+            ControlRequest.GapId gapId = request instanceof ControlRequest.Detach ? nextGapIds.remove(client) : null;
+            if (gapId != null) {
+                agent.saveReports(() -> gapFiles.deleteFiles(gapId.clientId()));
+            }
+            if (!shuttingDown) {
+                control.handleRequest(client, request);
+            }
         }
     }
 

@@ -5,7 +5,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import org.slf4j.Logger;
@@ -17,6 +19,8 @@ class SocketClient {
 
     private static final Logger LOG = LoggerFactory.getLogger(SocketClient.class);
     private static final int MAX_QUEUED_RESPONSES = 64;
+    private static final long MIN_BLOCKED_WRITE_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long BACKLOG_TIMEOUT_NANOS = Duration.ofSeconds(20).toNanos();
     private static final ControlResponse END_MARKER = new ControlResponse.Refusal("");
 
     private final SocketChannel channel;
@@ -27,6 +31,11 @@ class SocketClient {
     private int burstLineCount;
 
     private boolean inputFilled;
+
+    /** The start of the write in progress. */
+    private volatile OptionalLong writeStartNanos = OptionalLong.empty();
+
+    private volatile long backlogEndNanos = System.nanoTime();
 
     /** Confined to the agent's event loop. */
     private long lastRequestMillis;
@@ -41,6 +50,11 @@ class SocketClient {
 
     void recordRequest(long nowMillis) {
         lastRequestMillis = nowMillis;
+    }
+
+    /** Returns true if the socket's buffer has recently been full, so that the client may have acted on an outdated response. */
+    boolean hasBacklog() {
+        return isWriteBlocked() || System.nanoTime() - backlogEndNanos < 0;
     }
 
     /** Queues {@code response}. An assignment or a confirmation replaces a queued one. A full queue closes the connection. */
@@ -131,10 +145,20 @@ class SocketClient {
 
     /** A failure leaves the connection open, because the client's last requests may still be unread. */
     private void writeResponse(ControlResponse response) {
+        writeStartNanos = OptionalLong.of(System.nanoTime());
         try {
             writeLine(response);
         } catch (IOException e) {
             LOG.debug("Cannot write to a control socket connection", e);
         }
+        if (isWriteBlocked()) {
+            backlogEndNanos = System.nanoTime() + BACKLOG_TIMEOUT_NANOS;
+        }
+        writeStartNanos = OptionalLong.empty();
+    }
+
+    private boolean isWriteBlocked() {
+        OptionalLong startNanos = writeStartNanos;
+        return startNanos.isPresent() && System.nanoTime() - startNanos.getAsLong() > MIN_BLOCKED_WRITE_NANOS;
     }
 }

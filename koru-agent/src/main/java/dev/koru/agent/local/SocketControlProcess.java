@@ -149,6 +149,10 @@ public final class SocketControlProcess extends LocalControlProcess {
             attachment.recordLoadedModel(loaded.digest());
         } else if (request instanceof ControlRequest.Running running) {
             attachment.recordRunningModel(running.digest());
+            if (client.hasBacklog() && isLeavingCandidate(running)) {
+                // The last lease in a full buffer can have expired, which is no failure of the model.
+                events.onSwitchAborted();
+            }
             recordRunningModel(running, events);
         } else if (request instanceof ControlRequest.Failed failed) {
             LOG.warn("Model {} failed in the control process", failed.digest());
@@ -168,11 +172,16 @@ public final class SocketControlProcess extends LocalControlProcess {
         updateFallbackLoadTimer();
     }
 
-    /** Without a {@code loaded} request, only a safe point ends a load, and an idle robot may not reach one. */
+    /**
+     * Without a {@code loaded} request, only a safe point ends a load, and an idle robot may not reach one. A client that waits
+     * for a task while another one reports may not even read its assignment.
+     */
     @Override
     void onReport(HealthReport report) {
         super.onReport(report);
-        if (attachment != null && !attachment.announcesLoads() && !report.working()) {
+        if (attachment != null
+                && (!attachment.announcesLoads() || isSilent(attachment.getClient()))
+                && !report.working()) {
             Stream.of(loadTimer, fallbackLoadTimer)
                     .filter(DeadlineTimer::isPending)
                     .forEach(timer -> timer.setDelay(options.loadTimeout().toMillis()));
@@ -195,6 +204,17 @@ public final class SocketControlProcess extends LocalControlProcess {
             }
             events.onModelRunning(null);
         }
+    }
+
+    private boolean isSilent(SocketClient client) {
+        return eventLoop.getTimeMillis() - client.getLastRequestMillis() >= TAKEOVER_SILENCE_MILLIS;
+    }
+
+    private boolean isLeavingCandidate(ControlRequest.Running running) {
+        ModelAssignment.Permit permit = assignment.permit();
+        return permit != null
+                && permit.digest().equals(runningDigest)
+                && !permit.digest().equals(running.digest());
     }
 
     private void closeAttachment() {
@@ -288,7 +308,7 @@ public final class SocketControlProcess extends LocalControlProcess {
     private void attachClient(SocketClient client, int version, Listener events) {
         if (attachment != null) {
             SocketClient previous = attachment.getClient();
-            if (eventLoop.getTimeMillis() - previous.getLastRequestMillis() < TAKEOVER_SILENCE_MILLIS) {
+            if (!isSilent(previous)) {
                 throw new IllegalArgumentException("a control process is already attached");
             }
             // The replaced client cannot attach again, so it would keep its fallback even after a recall.

@@ -1,6 +1,5 @@
 package dev.koru.agent.report;
 
-import java.util.OptionalLong;
 import com.google.protobuf.ByteString;
 import dev.koru.agent.storage.SpoolBlock;
 import dev.koru.protocol.TokenBucket;
@@ -14,6 +13,7 @@ import dev.koru.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.channels.SocketChannel;
@@ -163,6 +164,37 @@ class AgentDaemonTest {
     }
 
     @Test
+    void deletesTheGapFileOfAClientWhoseReportsItHasSaved() throws Exception {
+        Path gapFile = Files.createDirectories(directory.getGapDirectory()).resolve("00000000000000ff-0-unread");
+        Path otherFile = Files.createFile(gapFile.resolveSibling("00000000000000aa-0-unread"));
+        Files.createFile(gapFile);
+
+        try (SocketChannel channel = connect()) {
+            exchangeLines(
+                    channel,
+                    REPORT + "10,\"confirm\":true}\n" + GAP_ID
+                            + "\"00000000000000ff\",\"offset\":0}\n{\"type\":\"detach\"}");
+        }
+        while (Files.exists(gapFile)) {
+            Thread.sleep(20);
+        }
+
+        assertThat(otherFile).exists();
+    }
+
+    @Test
+    void closesItsConnectionsWhenItStops() throws IOException {
+        try (SocketChannel channel = connect()) {
+            assertThat(exchangeLines(channel, REPORT + "10,\"confirm\":true}")).contains("saved");
+
+            daemon.close();
+            daemon = null;
+
+            assertThat(channel.read(ByteBuffer.allocate(1))).isNegative();
+        }
+    }
+
+    @Test
     void adoptsAnInstalledModelThatIsConfiguredAfterTheFirstStart() throws IOException {
         String config = Files.readString(directory.getConfigFile());
         daemon.close();
@@ -218,7 +250,7 @@ class AgentDaemonTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"models", "models,lock,lock-copy"})
+    @ValueSource(strings = {"data", "models", "data,models,lock,lock-copy"})
     void takesTheRobotOutOfServiceWithAnUnreadableDirectory(String names) throws IOException {
         breakPaths(names.split(","));
 

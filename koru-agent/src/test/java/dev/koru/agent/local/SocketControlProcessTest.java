@@ -6,6 +6,7 @@ import dev.koru.agent.control.ControlProcess;
 import dev.koru.agent.control.Diagnosis;
 import dev.koru.agent.control.ModelAssignment;
 import dev.koru.api.json.Json;
+import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.RobotStatus.Condition;
 import dev.koru.runtime.EventLoop;
 import dev.koru.testkit.Simulation;
@@ -36,6 +37,7 @@ class SocketControlProcessTest implements ControlProcess.Listener {
     private OptionalLong guardedDeadlineMillis = OptionalLong.empty();
     private boolean permitSentAtWatchdogChange;
     private boolean attached;
+    private boolean backlogged;
     private SocketControlProcess control;
     private SocketClient client;
     private ControlResponse.Assignment assignment;
@@ -269,6 +271,37 @@ class SocketControlProcessTest implements ControlProcess.Listener {
         assertThat(events).isEqualTo(loaded ? List.of() : List.of("failed " + NEW));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void loadHasNoTimeoutWhileOnlyAnotherClientReportsAnIdleRobot(boolean reportsItself) throws IOException {
+        runModel(2, OLD);
+        assignModels(OLD, NEW, null);
+
+        for (int second = 0; second < 700; second++) {
+            simulation.runFor(Duration.ofSeconds(1));
+            if (reportsItself) {
+                client.recordRequest(eventLoop.getTimeMillis());
+            }
+            control.onReport(new HealthReport(1000, false, 0, 0, 0, 0, 0));
+        }
+
+        assertThat(events).isEqualTo(reportsItself ? List.of("failed " + NEW) : List.of());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void revertOfAClientWithABacklogEndsTheLeaseFirst(boolean hasBacklog) throws IOException {
+        runModel(2, OLD);
+        backlogged = hasBacklog;
+        control.applyAssignment(new ModelAssignment(OLD, NEW, new ModelAssignment.Permit(NEW, 1000, 9000), null));
+        control.handleRequest(client, new ControlRequest.Running(NEW, assignment.revertSequence()));
+        assertThat(events).isEmpty();
+
+        control.handleRequest(client, new ControlRequest.Running(OLD, assignment.revertSequence()));
+
+        assertThat(events).isEqualTo(hasBacklog ? List.of("aborted") : List.of());
+    }
+
     @Test
     void newProcessReplacesOneWhoseSocketStaysOpenButSilent() throws IOException {
         runModel(1, OLD);
@@ -309,6 +342,11 @@ class SocketControlProcessTest implements ControlProcess.Listener {
     }
 
     @Override
+    public void onSwitchAborted() {
+        events.add("aborted");
+    }
+
+    @Override
     public void onModelDamaged(String digest) {
         events.add("damaged " + digest);
     }
@@ -326,6 +364,11 @@ class SocketControlProcessTest implements ControlProcess.Listener {
                 @Override
                 void send(ControlResponse response) {
                     assignment = (ControlResponse.Assignment) response;
+                }
+
+                @Override
+                boolean hasBacklog() {
+                    return backlogged;
                 }
             };
         }

@@ -119,7 +119,8 @@ class ReportServiceTest {
     @Test
     void historyOfTheComingHoursIsRefused() {
         Instant startTime = Simulation.START_TIME.plusSeconds(20 * 3600);
-        HistoryRow row = new HistoryRow("site-0", "rev-0", "pick", startTime, 3600, 3600, new EventCounts(1, 0, 0, 0, 0));
+        HistoryRow row =
+                new HistoryRow("site-0", "rev-0", "pick", startTime, 3600, 3600, new EventCounts(1, 0, 0, 0, 0));
 
         assertFails(
                 ErrorCode.INVALID,
