@@ -7,7 +7,7 @@ import java.util.Set;
 
 /**
  * Only a decision changes a robot's known-good model, no revoked model returns, a robot follows a probe to the old model,
- * and no rollback leaves it without a model. No simulated operator orders a stop.
+ * and no rollback stops it unless a move has just left it without a usable model. No simulated operator orders a stop.
  */
 record DecidedModels(History history, DecisionLog log, Bounds bounds) implements Invariant {
     @Override
@@ -48,7 +48,7 @@ record DecidedModels(History history, DecisionLog log, Bounds bounds) implements
         long modelId = event.getSwitchStartedModelId();
         Rule brokenRule = null;
         if (modelId == 0) {
-            brokenRule = Rule.ROBOT_STOPPED;
+            brokenRule = lacksModelAfterMove(robot, event.getTimeMillis()) ? null : Rule.ROBOT_STOPPED;
         } else if (namesModel(directive, modelId)) {
             return;
         } else if (revokedModelIds.contains(modelId)) {
@@ -67,6 +67,39 @@ record DecidedModels(History history, DecisionLog log, Bounds bounds) implements
                             .formatted(
                                     robot.getName(), modelId, event.getTimeMillis(), DecisionLog.getStamp(directive)));
         }
+    }
+
+    /**
+     * Returns whether the robot learned of a move so recently that it may not have downloaded its new cohort's models, and
+     * that cohort can use none of the models that the former one had it store.
+     */
+    private boolean lacksModelAfterMove(RobotTimeline robot, long timeMillis) {
+        ReceivedDirective newest = ReceivedDirective.getDefaultInstance();
+        Set<Long> storedModelIds = new HashSet<>();
+        long moveMillis = Long.MIN_VALUE;
+        for (RobotEvent event : robot.getEvents()) {
+            if (event.getTimeMillis() > timeMillis) {
+                break;
+            }
+            ReceivedDirective directive = RobotTimeline.findDirective(event).orElse(newest);
+            if (DecisionLog.getStamp(directive).compareTo(DecisionLog.getStamp(newest)) > 0) {
+                if (newest.hasStamp() && directive.getCohortId() != newest.getCohortId()) {
+                    moveMillis = event.getTimeMillis();
+                    storedModelIds = new HashSet<>(newest.getFallbackModelIdsList());
+                    storedModelIds.add(newest.getKnownGoodModelId());
+                }
+                newest = directive;
+            }
+            if (directive.getCohortId() == newest.getCohortId()) {
+                storedModelIds.removeAll(directive.getRevokedModelIdsList());
+            }
+            storedModelIds.remove(event.getOrder().getModelId());
+        }
+        CohortAssignment assignment = log.getAssignment(newest.getCohortId(), DecisionLog.getStamp(newest));
+        return moveMillis >= timeMillis - bounds.revertMillis()
+                && storedModelIds.stream()
+                        .noneMatch(modelId ->
+                                modelId == robot.getHistory().getInstalledModelId() || assignment.isPromoted(modelId));
     }
 
     /** Returns whether the robot's last request for the model got a timely grant as known-good before {@code timeMillis}. */

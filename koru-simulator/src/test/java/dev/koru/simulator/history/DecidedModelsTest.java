@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.koru.api.rollout.DecisionKind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DecidedModelsTest {
@@ -109,6 +110,27 @@ class DecidedModelsTest {
         history.switchModel(90_000, 0);
 
         assertThat(history.findBrokenRules()).containsExactlyInAnyOrder(Rule.ROBOT_STOPPED);
+    }
+
+    /** The former cohort stored the candidate and {@code fallbackModelId}. The new one has only the installed model besides. */
+    @ParameterizedTest
+    @CsvSource({"0x44, 11000, false", "0x44, 41000, true", "0x11, 11000, true"})
+    void acceptsAStopOnlyIfARecentMoveLeftNoUsableModel(long fallbackModelId, long stopMillis, boolean isViolation) {
+        history.activateCandidate(100);
+        history.saveDecision(1_000, DecisionKind.PROMOTE, 1, 12);
+        history.receiveGrant(
+                1_000,
+                1_020,
+                createDirective(1, 12, 0).setKnownGoodModelId(CANDIDATE).addFallbackModelIds(fallbackModelId));
+        history.addEvent(10_000)
+                .setDirective(createDirective(1, 13, 0)
+                        .setCohortId(COHORT_ID + 1)
+                        .setKnownGoodModelId(CANDIDATE)
+                        .addFallbackModelIds(OLD_MODEL));
+        history.receiveOrder(stopMillis);
+        history.switchModel(stopMillis, 0);
+
+        assertThat(history.findBrokenRules().contains(Rule.ROBOT_STOPPED)).isEqualTo(isViolation);
     }
 
     @Test
