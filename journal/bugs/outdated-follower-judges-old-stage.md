@@ -6,6 +6,16 @@
 
 **Cause.** Only a majority can give the follower the later stage.
 
-**Why it stays.** The follower's gate sees only its canaries on the model. Harm in those cohorts alone and harm in the whole fleet give it the same alarm, and need opposite answers. Not acting, or naming only the canaries, leaves a harmful promoted model on the fleet without a lease until a majority returns. The wide rollback needs real harm on the model, and a retry undoes it.
+**Attempt.** The follower does get the counts of all cohorts. A variant named only its canaries if their rate on the model was over three times that of the other cohorts.
+It was run on 40 cohorts of 10 robots, with harm in the 10 former canaries, for 600 s and one seed each:
 
-**Test.** `IsolatedReplicaTest.outdatedFollowerDoesNotRollBackAPromotionForItsFormerCanaries`, expected to fail.
+| Takeovers in the former canaries | Leader, or up-to-date follower | Variant |
+|---|---|---|
+| x10 or x30 | No order | 10 cohorts |
+| x300 | Whole rollout | 10 cohorts |
+| x300, and ten minutes later in all other cohorts instead | Not run | 10 cohorts; the other 30 keep the model |
+
+**Why it stays.** The variant was not kept, because of the last row. Canaries are drawn at random and have had the model for longest, so harm that builds up shows in them first. At the alarm, that looks
+the same as local harm, and needs the opposite answer: once the canaries have left, the follower has no test for the others, and a promoted model has no lease. The wide rollback needs real harm on the model, and a retry undoes it.
+
+**Test.** `IsolatedReplicaTest.outdatedFollowerDoesNotRollBackAPromotionForItsFormerCanaries` is expected to fail. `outdatedFollowerTakesALeakingPromotionOffTheWholeFleet` fails with the variant.

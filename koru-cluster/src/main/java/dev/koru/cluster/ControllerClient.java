@@ -36,6 +36,9 @@ public final class ControllerClient {
 
     private static final long LEADER_CONTACT_TIMEOUT_MILLIS = 3000;
 
+    /** A longer interval between two heartbeats is a pause of this process. */
+    private static final long MIN_PAUSE_MILLIS = 1000;
+
     /** Receives the client's events. */
     public interface Listener {
         /** Runs for each view whose stamp is higher than all earlier ones. */
@@ -70,6 +73,9 @@ public final class ControllerClient {
     private final Map<String, Replica> replicas = new TreeMap<>();
     private ClusterView view;
     private long leaderContactDeadlineMillis = Long.MIN_VALUE;
+    private long lastMaintenanceMillis = Long.MAX_VALUE;
+    /** Until then, only a pause has made the leader seem unreachable. Outdated replicas would act on such a report. */
+    private long pauseGraceEndMillis = Long.MIN_VALUE;
 
     public ControllerClient(NodeContext context, EventLoop eventLoop, Listener listener) {
         this(context, eventLoop, listener, ClusterView.EMPTY);
@@ -108,6 +114,11 @@ public final class ControllerClient {
     }
 
     private void maintainConnections() {
+        long nowMillis = eventLoop.getTimeMillis();
+        if (lastMaintenanceMillis < leaderContactDeadlineMillis && nowMillis - lastMaintenanceMillis > MIN_PAUSE_MILLIS) {
+            pauseGraceEndMillis = nowMillis + Math.min(LEADER_CONTACT_TIMEOUT_MILLIS, leaderContactDeadlineMillis - lastMaintenanceMillis);
+        }
+        lastMaintenanceMillis = nowMillis;
         List<String> names = new ArrayList<>(context.directory().getNodeNames(Topology.Node::getController));
         if (!isLeaderReachable()) {
             context.directory().findAnnouncedLeaderName().ifPresent(names::add);
@@ -159,7 +170,9 @@ public final class ControllerClient {
                         .setHeartbeat(heartbeat
                                 .mergeFrom(listener.createHeartbeat())
                                 .setViewStamp(view.stamp())
-                                .setLeaderReachable(isLeaderReachable())
+                                .setLeaderReachable(isLeaderReachable() || eventLoop.getTimeMillis() < pauseGraceEndMillis)
+                                .setOmitsReceiver(view.topology().getNodesList().stream()
+                                        .noneMatch(node -> node.getController() && node.getName().equals(name)))
                                 .setDiskProblem(context.diskHealth().getProblem()))
                         .build());
             }

@@ -41,8 +41,6 @@ public final class Replica {
     private static final Duration LEADER_LOSS_TIMEOUT = Duration.ofMillis(150);
     /** After a leader has failed, other nodes report it as reachable for less than this. */
     private static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(5);
-    /** Four heartbeats of a node. */
-    private static final long LEADER_REPORT_VALIDITY_MILLIS = 1000;
     /** A partition publishes at least once a second. */
     private static final long LEADERLESS_COUNTS_VALIDITY_MILLIS = 3000;
 
@@ -65,7 +63,10 @@ public final class Replica {
     private List<String> desiredNodeNames = List.of();
     private long laterGeneration;
     private long laterGenerationEndMillis = Long.MIN_VALUE;
-    private long outdatedUntilMillis = Long.MIN_VALUE;
+    /** The view of a node that reaches a leader, until counts arrive that no leader gets. */
+    private Stamp leaderViewStamp = Stamp.getDefaultInstance();
+    /** The newest view that does not list this replica. */
+    private Stamp removalStamp = Stamp.getDefaultInstance();
     private long leaderlessCountsUntilMillis = Long.MIN_VALUE;
     private boolean leader;
 
@@ -114,13 +115,16 @@ public final class Replica {
         if (leader || isLeaderDelegating()) {
             return true;
         }
+        if (Stamps.isOlder(getState().getStamp(), removalStamp)) {
+            return false;
+        }
         if (receivesLeaderlessCounts()) {
             return caughtUp ? desiredNodeNames.contains(context.nodeName()) : storedStateOffered;
         }
         Duration silence = getLeaderSilence();
         return silence.compareTo(LEADER_LOSS_TIMEOUT) >= 0
                 && desiredNodeNames.contains(context.nodeName())
-                && (silence.compareTo(ISOLATION_TIMEOUT) < 0 || eventLoop.getTimeMillis() >= outdatedUntilMillis);
+                && (silence.compareTo(ISOLATION_TIMEOUT) < 0 || !Stamps.isOlder(getState().getStamp(), leaderViewStamp));
     }
 
     private boolean receivesLeaderlessCounts() {
@@ -130,14 +134,19 @@ public final class Replica {
     /** Records that another node reaches a leader, and has the view at {@code stamp}. */
     public void recordLeaderView(Stamp stamp) {
         if (Stamps.isOlder(getState().getStamp(), stamp) && !receivesLeaderlessCounts()) {
-            outdatedUntilMillis = eventLoop.getTimeMillis() + LEADER_REPORT_VALIDITY_MILLIS;
+            leaderViewStamp = stamp;
         }
+    }
+
+    /** Records that the view at {@code stamp} does not list this replica. No leader sends it its removal if it was cut off then. */
+    public void recordRemoval(Stamp stamp) {
+        removalStamp = Stamps.isOlder(removalStamp, stamp) ? stamp : removalStamp;
     }
 
     /** Records counts from a node that reaches no leader. No leader can act on them, so this replica must, however outdated. */
     public void recordLeaderlessCounts() {
         leaderlessCountsUntilMillis = eventLoop.getTimeMillis() + LEADERLESS_COUNTS_VALIDITY_MILLIS;
-        outdatedUntilMillis = Long.MIN_VALUE;
+        leaderViewStamp = Stamp.getDefaultInstance();
         if (!caughtUp && !storedStateOffered && mayJudgeStoredState()) {
             storedStateOffered = true;
             storedStateListener.accept(getState());

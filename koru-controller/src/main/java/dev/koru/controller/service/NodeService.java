@@ -254,6 +254,9 @@ public final class NodeService {
         recordContact(session, heartbeat);
         replica.observeView(heartbeat.getViewStamp());
         offerStoredView(session, heartbeat);
+        if (heartbeat.getOmitsReceiver()) {
+            replica.recordRemoval(heartbeat.getViewStamp());
+        }
         if (heartbeat.getLeaderReachable()) {
             replica.recordLeaderView(heartbeat.getViewStamp());
         }

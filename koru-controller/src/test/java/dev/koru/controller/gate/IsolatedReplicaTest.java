@@ -102,19 +102,13 @@ class IsolatedReplicaTest {
         assertThat(cluster.getReleaseStatus().rolledBackCohortCount()).isPositive();
     }
 
-    /** The leader would have probed the harmed cohorts of the promoted model, and left the others alone. */
+    /** At this factor, a leader or an up-to-date follower sends no order for the whole promoted model. */
     @Test
     @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void outdatedFollowerDoesNotRollBackAPromotionForItsFormerCanaries() {
-        List<Integer> formerCanaries = edge.listCanaries();
-        cluster.isolateController(follower);
-        promoteRollout(cluster.mutate(
-                (api, context) -> api.rollouts().resumeRollout(context, "release", new PauseRequest(null, null))));
-        cluster.runSeconds(6);
-        ControllerCluster.listOthers(follower)
-                .forEach(name -> cluster.getMachine(name).kill());
+        List<Integer> formerCanaries = loseMajorityAfterAPromotion();
 
-        edge.setTakeoverFactors(cohortId -> formerCanaries.contains(cohortId) ? 300 : 1);
+        edge.setTakeoverFactors(cohortId -> formerCanaries.contains(cohortId) ? 30 : 1);
         cluster.runSeconds(60);
 
         assertThat(edge.getReceivedOrders()).isNotEmpty();
@@ -172,6 +166,54 @@ class IsolatedReplicaTest {
     }
 
     @Test
+    void controllerThatMissedItsRemovalSendsNoOrder() {
+        cluster.isolateController(follower);
+        cluster.mutate((api, context) -> api.cluster().removeNode(context, follower));
+        cluster.runSeconds(10);
+        ControllerCluster.listOthers(follower).forEach(name -> cluster.getMachine(name).kill());
+        edge.harmCanaries();
+
+        cluster.runSeconds(60);
+
+        assertThat(edge.getReceivedOrders()).isEmpty();
+    }
+
+    @Test
+    void pauseOfAnIngestNodeDoesNotMakeAnOutdatedFollowerAct() {
+        cluster.isolateController(follower);
+        cluster.registerModel("v3", false);
+        cluster.runSeconds(6);
+        cluster.getMachine(leader).stallThread("controller-gate", Duration.ofMinutes(2));
+        edge.harmCanaries();
+
+        for (int pauseCount = 0; pauseCount < 10; pauseCount++) {
+            cluster.runSeconds(6);
+            cluster.getMachine(ControllerCluster.EDGE_NAME).pause();
+            cluster.runSeconds(4);
+            cluster.getMachine(ControllerCluster.EDGE_NAME).resume();
+        }
+
+        assertThat(edge.getReceivedOrders()).isEmpty();
+    }
+
+    /** The former canaries have had the model for longest, so harm that builds up shows in them first. */
+    @Test
+    void outdatedFollowerTakesALeakingPromotionOffTheWholeFleet() {
+        List<Integer> formerCanaries = loseMajorityAfterAPromotion();
+
+        edge.setTakeoverFactors(cohortId -> formerCanaries.contains(cohortId) ? 300 : 1);
+        cluster.runSeconds(20);
+        assertThat(edge.getReceivedOrders()).isNotEmpty();
+        // The former canaries obey the order, and the harm reaches the others later.
+        edge.setTakeoverFactors(cohortId -> 1);
+        cluster.runSeconds(600);
+        edge.setTakeoverFactors(cohortId -> formerCanaries.contains(cohortId) ? 1 : 300);
+        cluster.runSeconds(600);
+
+        assertThat(edge.getReceivedOrders()).anyMatch(order -> order.getStableCohortIdsCount() == 0);
+    }
+
+    @Test
     void leaderWithoutCountsTransfersTheLeadership() {
         cluster.getSimulation().getNetwork().partition(List.of(leader), List.of(ControllerCluster.EDGE_NAME));
         edge.harmCanaries();
@@ -191,6 +233,18 @@ class IsolatedReplicaTest {
                         Map.entry("stages", List.of(Map.of("percent", 100))),
                         Map.entry("critical_events", List.of(Map.of("metric", "crash", "count", 1)))),
                 RolloutSpec.class));
+    }
+
+    /** Leaves only a follower that has missed the promotion, and returns the canaries that it knows. */
+    private List<Integer> loseMajorityAfterAPromotion() {
+        List<Integer> formerCanaries = edge.listCanaries();
+        cluster.isolateController(follower);
+        promoteRollout(cluster.mutate(
+                (api, context) -> api.rollouts().resumeRollout(context, "release", new PauseRequest(null, null))));
+        cluster.runSeconds(6);
+        ControllerCluster.listOthers(follower)
+                .forEach(name -> cluster.getMachine(name).kill());
+        return formerCanaries;
     }
 
     private void promoteRollout(RolloutStatus started) {
