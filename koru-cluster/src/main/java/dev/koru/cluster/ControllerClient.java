@@ -115,8 +115,10 @@ public final class ControllerClient {
 
     private void maintainConnections() {
         long nowMillis = eventLoop.getTimeMillis();
-        if (lastMaintenanceMillis < leaderContactDeadlineMillis && nowMillis - lastMaintenanceMillis > MIN_PAUSE_MILLIS) {
-            pauseGraceEndMillis = nowMillis + Math.min(LEADER_CONTACT_TIMEOUT_MILLIS, leaderContactDeadlineMillis - lastMaintenanceMillis);
+        if (lastMaintenanceMillis < leaderContactDeadlineMillis
+                && nowMillis - lastMaintenanceMillis > MIN_PAUSE_MILLIS) {
+            pauseGraceEndMillis = nowMillis
+                    + Math.min(LEADER_CONTACT_TIMEOUT_MILLIS, leaderContactDeadlineMillis - lastMaintenanceMillis);
         }
         lastMaintenanceMillis = nowMillis;
         List<String> names = new ArrayList<>(context.directory().getNodeNames(Topology.Node::getController));
@@ -170,9 +172,11 @@ public final class ControllerClient {
                         .setHeartbeat(heartbeat
                                 .mergeFrom(listener.createHeartbeat())
                                 .setViewStamp(view.stamp())
-                                .setLeaderReachable(isLeaderReachable() || eventLoop.getTimeMillis() < pauseGraceEndMillis)
+                                .setLeaderReachable(
+                                        isLeaderReachable() || eventLoop.getTimeMillis() < pauseGraceEndMillis)
                                 .setOmitsReceiver(view.topology().getNodesList().stream()
-                                        .noneMatch(node -> node.getController() && node.getName().equals(name)))
+                                        .noneMatch(node -> node.getController()
+                                                && node.getName().equals(name)))
                                 .setDiskProblem(context.diskHealth().getProblem()))
                         .build());
             }

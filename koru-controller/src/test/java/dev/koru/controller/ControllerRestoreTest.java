@@ -17,9 +17,11 @@ import dev.koru.api.model.BaselineRequest;
 import dev.koru.api.model.RecallRequest;
 import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.RetryRequest;
+import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.api.rollout.RolloutStatus;
+import dev.koru.api.rollout.StageSpec;
 import dev.koru.consensus.GroupAdmin;
 import dev.koru.controller.api.NodeSpecs;
 import dev.koru.controller.proto.ControllerState;
@@ -30,8 +32,10 @@ import dev.koru.controller.state.StateCodec;
 import dev.koru.controller.state.SurvivingState;
 import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.IngestResponse;
+import dev.koru.protocol.wire.ObservedModels;
 import dev.koru.protocol.wire.PartitionUpdate;
 import dev.koru.protocol.wire.RobotStatusPage;
 import dev.koru.protocol.wire.Topology;
@@ -557,6 +561,61 @@ class ControllerRestoreTest {
             AdvanceRequest request = new AdvanceRequest(status.revision(), true, "test");
             status = cluster.mutate((api, context) -> api.rollouts().advanceRollout(context, "release", request));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void baselinePromotesEachRegionalRolloutOfItsModel(boolean backupHasRollouts) throws IOException {
+        byte[] earlierBackup = createBackup();
+        List<String> sites = List.of("site-0", "site-1");
+        for (String site : sites) {
+            cluster.startRollout(new RolloutSpec(
+                    site,
+                    "v2",
+                    new Selector(List.of(site), List.of(), List.of()),
+                    List.of(StageSpec.of(100, false, 3600L)),
+                    List.of(),
+                    1L,
+                    false,
+                    true,
+                    List.of()));
+        }
+        restoreBackup("c1", backupHasRollouts ? createBackup() : earlierBackup);
+        cluster.startController("c1");
+        cluster.runSeconds(60);
+
+        Selector selector = new Selector(sites, List.of(), List.of());
+        cluster.mutate((api, context) -> api.models().setBaseline(context, "v2", BaselineRequest.of(selector, true)));
+
+        assertThat(sites)
+                .allSatisfy(site -> assertThat(
+                                cluster.call(api -> api.rollouts().getStatus(site))
+                                        .watchedUntil())
+                        .isNotNull());
+        cluster.mutate(
+                (api, context) -> api.rollouts().rollBack(context, "site-0", new RollbackRequest(List.of(), null)));
+        cluster.runSeconds(1);
+        assertThat(IntStream.range(0, 8)).allMatch(cohortId -> isRunning(cohortId, cohortId < 4 ? "v1" : "v2"));
+    }
+
+    @Test
+    void baselineNeedsAConfirmationUntilTheEnrolledRobotsHaveReported() throws IOException {
+        enrollRobot();
+        restoreBackup("c1", createBackup());
+        cluster.startController("c1");
+        cluster.runSeconds(20);
+
+        assertFails(ErrorCode.CONFLICT, "switch 1 robots from their installed model to v1", () -> setBaseline("v1"));
+
+        cluster.getEdge()
+                .setObservedModels(ObservedModels.newBuilder()
+                        .addCounts(ObservedModels.Count.newBuilder()
+                                .setCohortId(0)
+                                .setModelId(ModelDigests.toModelId(ControllerCluster.getDigest("v1")))
+                                .setConnectedRobotCount(1))
+                        .build());
+        cluster.runSeconds(2);
+        setBaseline("v1");
     }
 
     @Test

@@ -8,17 +8,22 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.DesiredStates;
+import dev.koru.controller.state.Enrollments;
 import dev.koru.controller.state.Lineages;
 import dev.koru.controller.state.ModelChanges;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.Assignments;
+import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.ObservedModels;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -79,8 +84,44 @@ final class BaselineCheck {
                                             .getName(),
                                     count.getCohortId(),
                                     count.getConnectedRobotCount() + count.getOfflineRobotCount()));
+                    countUnknownRobots(before, partitions).forEach((cohortId, robotCount) -> {
+                        if (robotCount > 0 && assigned.get(cohortId)) {
+                            changes.addRobots(
+                                    "",
+                                    DesiredStates.getState(assignments, cohortId)
+                                            .getKnownGood()
+                                            .getName(),
+                                    cohortId,
+                                    robotCount);
+                        }
+                    });
                     return changes;
                 });
+    }
+
+    /** Returns, for the cohorts whose history a restore has cleared, their enrolled robots less those that have a status. */
+    private static Map<Integer, Integer> countUnknownRobots(ControllerState state, List<ObservedModels> partitions) {
+        FleetTable table = state.getInventory().getTable();
+        BitSet cleared = Lineages.findCohorts(state.getLineages(), lineage -> lineage.getClearedPromotionsCount() > 0);
+        Set<String> silentNames = new HashSet<>(state.getRevocations().getRobotNamesList());
+        state.getSettings().getSiteCachesList().forEach(cache -> silentNames.add(cache.getRobotName()));
+        Map<Integer, Integer> countsByCohort = new TreeMap<>();
+        for (int robotId = 0; robotId < table.getRobotNamesCount(); robotId++) {
+            int cohortId = table.getRobotCohortIds(robotId);
+            if (cohortId != Cohorts.RETIRED
+                    && cleared.get(cohortId)
+                    && Enrollments.isEnrolled(state, robotId)
+                    && !silentNames.contains(table.getRobotNames(robotId))) {
+                countsByCohort.merge(cohortId, 1, Integer::sum);
+            }
+        }
+        partitions.stream()
+                .flatMap(observed -> observed.getCountsList().stream())
+                .forEach(count -> countsByCohort.computeIfPresent(
+                        count.getCohortId(),
+                        (cohortId, robotCount) ->
+                                robotCount - count.getConnectedRobotCount() - count.getOfflineRobotCount()));
+        return countsByCohort;
     }
 
     private CompletableFuture<List<ObservedModels>> awaitObservedModels(int partitionCount, int remainingPollCount) {

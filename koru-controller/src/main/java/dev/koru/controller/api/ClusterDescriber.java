@@ -306,12 +306,24 @@ record ClusterDescriber(
                 .filter(node -> node.partitions().containsKey(partitionId)
                         && node.partitions().get(partitionId).getGeneration() > 0)
                 .count();
+        long emptyCount = nodes.stream()
+                .map(node -> node.partitions().get(partitionId))
+                .filter(replica -> replica != null
+                        && replica.getGeneration() == 0
+                        && !replica.getLoading()
+                        && replica.getHaltReason().isEmpty())
+                .count();
         if (presentCount > 0
                 && logGeneration >= recoveredGeneration
                 && 2 * presentCount <= topology.getPartitions(partitionId).getNodeNamesCount()) {
             warnings.add(
                     ("Most replicas of partition %1$d are down or empty. Start their nodes. If their data is lost for good,"
                                     + " stop the survivor and run on it: koru cluster recover --partitions %1$d")
+                            .formatted(partitionId));
+        } else if (emptyCount == topology.getPartitions(partitionId).getNodeNamesCount()) {
+            warnings.add(
+                    ("All replicas of partition %1$d are empty. If a removed node still has its data, start that node. If the data is lost"
+                                    + " for good, stop one of the partition's nodes and run on it: koru cluster recover --partitions %1$d")
                             .formatted(partitionId));
         } else if (logGeneration > 0 && logGeneration < recoveredGeneration) {
             warnings.add(

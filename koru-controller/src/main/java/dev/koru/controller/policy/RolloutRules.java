@@ -8,6 +8,7 @@ import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.StageSpec;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.controller.state.AccessControl;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -72,20 +74,31 @@ final class RolloutRules {
         return violations;
     }
 
-    /** A baseline is not gated, so a recall followed by a baseline would put any model on the fleet at once. */
+    /** A baseline is not gated, so after a recall or a restore it would put any model on the fleet at once. */
     private void checkBaseline(ControllerState state, Command command) {
-        BitSet recalledCohorts = Lineages.findCohorts(
-                state.getLineages(),
-                lineage -> lineage.getPromotionsCount() == 0 && lineage.getRevokedDigestsCount() > 0);
+        if (AccessControl.mayOverride(state, token)) {
+            return;
+        }
+        String digest = command.hasSetBaseline()
+                ? command.getSetBaseline().getDigest()
+                : command.getRegisterModel().getManifest().getDigest();
+        require(
+                !selectsRobots(state, command, BaselineExposure::hasLostLastModel),
+                "a baseline for cohorts whose last model was recalled needs a token in override_tokens");
+        require(
+                !selectsRobots(state, command, lineage -> BaselineExposure.extendsClearedHistory(lineage, digest)),
+                "after a restore, a baseline of a model that the cohorts' history lacks needs a token in override_tokens");
+    }
+
+    /** Returns whether the baseline {@code command} selects a cohort that has robots, and a lineage that matches {@code filter}. */
+    private static boolean selectsRobots(ControllerState state, Command command, Predicate<Lineage> filter) {
+        BitSet cohortIds = Lineages.findCohorts(state.getLineages(), filter);
         if (command.hasSetBaseline()) {
-            recalledCohorts.and(Cohorts.toSet(command.getSetBaseline().getCohortIdsList()));
+            cohortIds.and(Cohorts.toSet(command.getSetBaseline().getCohortIdsList()));
         }
         // A retired robot returns to its last cohort without a change of its model.
-        require(
-                AccessControl.mayOverride(state, token)
-                        || IntStream.of(Cohorts.getLastCohortIds(state.getInventory()))
-                                .noneMatch(cohortId -> cohortId != Cohorts.RETIRED && recalledCohorts.get(cohortId)),
-                "a baseline for cohorts whose last model was recalled needs a token in override_tokens");
+        return IntStream.of(Cohorts.getLastCohortIds(state.getInventory()))
+                .anyMatch(cohortId -> cohortId != Cohorts.RETIRED && cohortIds.get(cohortId));
     }
 
     private void checkBaselineOfMovedRobots(ControllerState state, Command command) {

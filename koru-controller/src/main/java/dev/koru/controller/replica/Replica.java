@@ -67,6 +67,7 @@ public final class Replica {
     private Stamp leaderViewStamp = Stamp.getDefaultInstance();
     /** The newest view that does not list this replica. */
     private Stamp removalStamp = Stamp.getDefaultInstance();
+
     private long leaderlessCountsUntilMillis = Long.MIN_VALUE;
     private boolean leader;
 
@@ -124,7 +125,8 @@ public final class Replica {
         Duration silence = getLeaderSilence();
         return silence.compareTo(LEADER_LOSS_TIMEOUT) >= 0
                 && desiredNodeNames.contains(context.nodeName())
-                && (silence.compareTo(ISOLATION_TIMEOUT) < 0 || !Stamps.isOlder(getState().getStamp(), leaderViewStamp));
+                && (silence.compareTo(ISOLATION_TIMEOUT) < 0
+                        || !Stamps.isOlder(getState().getStamp(), leaderViewStamp));
     }
 
     private boolean receivesLeaderlessCounts() {

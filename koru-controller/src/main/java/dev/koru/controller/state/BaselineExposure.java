@@ -24,6 +24,20 @@ public final class BaselineExposure {
                 : robotCount;
     }
 
+    /** Returns whether a revocation may have taken the cohort's last model. */
+    public static boolean hasLostLastModel(Lineage lineage) {
+        return ClearedHistories.getLastKnownLineage(lineage).getPromotionsCount() == 0
+                && lineage.getRevokedDigestsCount() > 0
+                && !lineage.getNeverAssigned();
+    }
+
+    /** Returns whether a baseline of {@code digest} would add a model to a history that a restore has cleared. */
+    public static boolean extendsClearedHistory(Lineage lineage, String digest) {
+        return lineage.getClearedPromotionsCount() > 0
+                && !hasPromotion(lineage, digest)
+                && !lineage.getRevokedDigestsList().contains(digest);
+    }
+
     /** Returns the ids of the robots that the baseline would switch from the models of their former cohorts. */
     static BitSet findSwitchedRobots(ControllerState state, String digest, IntPredicate isSelected) {
         int[] cohortIds = Cohorts.getLastCohortIds(state.getInventory());

@@ -38,7 +38,7 @@ final class CohortInheritance {
     private final Inventory previous;
     private final FleetTable table;
     private final LineageTable lineages;
-    private final boolean copiesClearedHistories;
+    private final boolean hasFifthLevel;
 
     /** By destination cohort, the number of robots from each source cohort. */
     private final Map<Integer, Map<Integer, Integer>> arrivalCounts = new HashMap<>();
@@ -51,7 +51,7 @@ final class CohortInheritance {
         this.previous = previous;
         table = state.getInventory().getTable();
         lineages = state.getLineages();
-        copiesClearedHistories = FeatureLevels.hasFifthLevel(state.getSettings());
+        hasFifthLevel = FeatureLevels.hasFifthLevel(state.getSettings());
     }
 
     static void assignLineages(ControllerState.Builder state, Inventory previous) {
@@ -85,9 +85,14 @@ final class CohortInheritance {
                             .build())
                     .map(template -> mergeRevocations(template, own))
                     .orElse(own);
-            Lineage lineage = supportedLineages.computeIfAbsent(
+            Lineage supported = supportedLineages.computeIfAbsent(
                     Map.entry(inherited, table.getCohorts(cohortId).getHardwareRevision()),
                     key -> removeUnsupportedModels(key.getKey(), key.getValue()));
+            Lineage lineage = hasFifthLevel
+                            && !existed
+                            && supported.getPromotionsCount() + supported.getClearedPromotionsCount() == 0
+                    ? supported.toBuilder().setNeverAssigned(true).build()
+                    : supported;
             int index =
                     lineages.getLineagesCount() + addedIndexes.computeIfAbsent(lineage, absent -> addedIndexes.size());
             if (existed) {
@@ -150,7 +155,7 @@ final class CohortInheritance {
     /** Finds the known-good model of over half of {@code robotCount} robots, and returns the lineage of its largest cohort. */
     private Optional<Lineage> findMajority(Collection<Integer> cohortIds, IntUnaryOperator weights, int robotCount) {
         return findMajority(cohortIds, weights, robotCount, UnaryOperator.identity())
-                .or(() -> copiesClearedHistories
+                .or(() -> hasFifthLevel
                         ? findMajority(cohortIds, weights, robotCount, ClearedHistories::getLastKnownLineage)
                         : Optional.empty());
     }
@@ -180,7 +185,7 @@ final class CohortInheritance {
 
     /** A cohort for whose hardware the known-good release has no files keeps its installed model. */
     private Lineage removeUnsupportedModels(Lineage lineage, String revision) {
-        if (copiesClearedHistories && lineage.getClearedPromotionsCount() > 0) {
+        if (hasFifthLevel && lineage.getClearedPromotionsCount() > 0) {
             return ClearedHistories.clearHistory(
                     removeUnsupportedModels(ClearedHistories.getLastKnownLineage(lineage), revision));
         }

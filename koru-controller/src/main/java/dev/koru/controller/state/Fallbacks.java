@@ -6,10 +6,13 @@ import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.LineageTable;
+import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.RolloutRecordOrBuilder;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.ModelManifest;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -22,9 +25,20 @@ final class Fallbacks {
 
     /** Returns the cohorts that would have no model without the promotion of {@code rolloutId}. */
     static BitSet findDependentCohorts(ControllerStateOrBuilder state, long rolloutId) {
-        return findOccupied(
+        BitSet dependents = findOccupied(
                 state,
                 lineage -> lineage.getPromotionsCount() == 1 && Lineages.getPromotingRolloutId(lineage) == rolloutId);
+        if (FeatureLevels.hasFifthLevel(state.getSettings())
+                && state.getInterruptedRolloutIdsList().contains(rolloutId)) {
+            // Each member had a model. If all of those are revoked, only the promotion that the restore has lost is
+            // left.
+            RolloutRecord rollout = Rollouts.getRollout(state, HexFormat.of().toHexDigits(rolloutId));
+            dependents.or(Cohorts.intersect(
+                    Cohorts.intersect(
+                            Rollouts.getMemberCohorts(rollout), RecoveryControl.findUnassignedCohorts(state, rollout)),
+                    findOccupied(state, Fallbacks::lacksModel)));
+        }
+        return dependents;
     }
 
     static String describeDependentCohorts(

@@ -221,6 +221,7 @@ public final class Lineages {
                         + Collections.frequency(lineage.getRevokedDigestsList(), knownGoodDigest))
                 .setReverted(!promotions.isEmpty() && (lineage.getReverted() || !isKnownGood(lineage, knownGoodDigest)))
                 .setCopiedAfterRestore(promotions.isEmpty() && lineage.getCopiedAfterRestore())
+                .setNeverAssigned(promotions.isEmpty() && lineage.getNeverAssigned())
                 .addAllPromotions(promotions)
                 .addAllClearedPromotions(lineage.getClearedPromotionsList())
                 .addAllRevokedDigests(Lists.removeMatches(lineage.getRevokedDigestsList(), knownGoodDigest::equals));

@@ -1,13 +1,17 @@
 package dev.koru.controller.state;
 
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.protocol.FeatureLevels;
+import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -57,13 +61,50 @@ final class LostPromotions {
         if (declared.isEmpty()) {
             return;
         }
-        addLostRollout(transaction, digest, declared);
-        Optional<RolloutRecord> latest = Rollouts.findLatest(state, digest)
-                .filter(rollout -> state.getInterruptedRolloutIdsList().contains(rollout.getId()));
-        if (latest.isEmpty()) {
-            return;
+        addLostRollouts(transaction, digest, declared);
+        groupByRollout(state, digest, declared).forEach((index, cohortIds) -> {
+            RolloutRecord rollout = state.getRollouts(index);
+            if (isInterrupted(state, rollout)) {
+                resumeRollout(transaction, rollout, cohortIds);
+            }
+        });
+    }
+
+    /**
+     * Groups {@code cohortIds} by the index of the rollout that may have promoted {@code digest} in them. From feature level 5,
+     * that is the model's latest rollout of which a cohort is a member, if a restore has interrupted it. Otherwise it is the
+     * model's latest rollout. The result is empty if the model has none.
+     */
+    static Map<Integer, BitSet> groupByRollout(ControllerStateOrBuilder state, String digest, BitSet cohortIds) {
+        Map<Integer, BitSet> groups = new TreeMap<>();
+        BitSet unmatched = (BitSet) cohortIds.clone();
+        BitSet latestGroup = null;
+        for (int index = state.getRolloutsCount() - 1; index >= 0; index--) {
+            RolloutRecord rollout = state.getRollouts(index);
+            if (!Rollouts.hasModel(rollout, digest)) {
+                continue;
+            }
+            BitSet members = Cohorts.intersect(Rollouts.getMemberCohorts(rollout), unmatched);
+            unmatched.andNot(members);
+            if (latestGroup == null) {
+                latestGroup = (BitSet) cohortIds.clone();
+                groups.put(index, latestGroup);
+            } else if (FeatureLevels.hasFifthLevel(state.getSettings()) && isInterrupted(state, rollout)) {
+                latestGroup.andNot(members);
+                groups.put(index, members);
+            }
         }
-        RolloutRecord rollout = latest.get();
+        groups.values().removeIf(BitSet::isEmpty);
+        return groups;
+    }
+
+    static boolean isInterrupted(ControllerStateOrBuilder state, RolloutRecord rollout) {
+        return state.getInterruptedRolloutIdsList().contains(rollout.getId());
+    }
+
+    private static void resumeRollout(Transaction transaction, RolloutRecord rollout, BitSet declared) {
+        ControllerState.Builder state = transaction.getState();
+        String digest = rollout.getModel().getDigest();
         boolean resumes = rollout.getState() == RolloutRecord.State.ROLLED_BACK
                 && !rollout.getGatePlan().isEmpty()
                 && Rollouts.getMemberCohorts(rollout).intersects(declared);
@@ -92,32 +133,41 @@ final class LostPromotions {
                 && !Lineages.hasModel(lastKnown, digest);
     }
 
-    /** Adds the last lost rollout of the model, in the state in which the restore left those of the backup. */
-    private static void addLostRollout(Transaction transaction, String digest, BitSet declared) {
+    /** Adds each declared cohort's last lost rollout of the model. Below feature level 5, it adds only the last of those. */
+    private static void addLostRollouts(Transaction transaction, String digest, BitSet declared) {
+        List<RolloutRecord> lostRollouts = transaction.getState().getLostRolloutsList();
+        Deque<RolloutRecord> selected = new ArrayDeque<>();
+        BitSet unmatched = (BitSet) declared.clone();
+        for (int index = lostRollouts.size() - 1; index >= 0; index--) {
+            RolloutRecord lost = lostRollouts.get(index);
+            if (Rollouts.hasModel(lost, digest)
+                    && Rollouts.getMemberCohorts(lost).intersects(unmatched)
+                    && (selected.isEmpty() || transaction.hasFifthLevel())) {
+                selected.addFirst(lost);
+                unmatched.andNot(Rollouts.getMemberCohorts(lost));
+            }
+        }
+        selected.forEach(lost -> addLostRollout(transaction, lost));
+    }
+
+    /** Adds {@code lost} in the state in which the restore left the rollouts of the backup. */
+    private static void addLostRollout(Transaction transaction, RolloutRecord lost) {
         ControllerState.Builder state = transaction.getState();
-        List<RolloutRecord> lostRollouts = state.getLostRolloutsList();
-        lostRollouts.stream()
-                .filter(rollout -> Rollouts.hasModel(rollout, digest)
-                        && Rollouts.getMemberCohorts(rollout).intersects(declared))
-                .reduce((earlier, later) -> later)
-                .ifPresent(lost -> {
-                    RolloutRecord.Builder rollout = lost.toBuilder()
-                            .setState(RolloutRecord.State.ROLLED_BACK)
-                            .setModel(Models.getModel(state, digest).getManifest());
-                    GateStepControl.endMonitoring(rollout);
-                    if (state.getRolloutsList().stream()
-                            .anyMatch(other -> other.getName().equals(lost.getName()))) {
-                        rollout.setName(Rollouts.formatId(lost));
-                    }
-                    state.clearLostRollouts()
-                            .addAllLostRollouts(Lists.removeMatches(lostRollouts, lost::equals))
-                            .addInterruptedRolloutIds(lost.getId())
-                            .addRollouts(rollout.setGatePlan(lost.getGatePlan()));
-                    transaction
-                            .withReason("The backup lacks this rollout, which the restored node's own log had.")
-                            .saveDecision(
-                                    state.getRolloutsCount() - 1, rollout, DecisionRecord.Kind.START, new BitSet());
-                });
+        RolloutRecord.Builder rollout = lost.toBuilder()
+                .setState(RolloutRecord.State.ROLLED_BACK)
+                .setModel(Models.getModel(state, lost.getModel().getDigest()).getManifest());
+        GateStepControl.endMonitoring(rollout);
+        if (state.getRolloutsList().stream().anyMatch(other -> other.getName().equals(lost.getName()))) {
+            rollout.setName(Rollouts.formatId(lost));
+        }
+        List<RolloutRecord> remaining = Lists.removeMatches(state.getLostRolloutsList(), lost::equals);
+        state.clearLostRollouts()
+                .addAllLostRollouts(remaining)
+                .addInterruptedRolloutIds(lost.getId())
+                .addRollouts(rollout.setGatePlan(lost.getGatePlan()));
+        transaction
+                .withReason("The backup lacks this rollout, which the restored node's own log had.")
+                .saveDecision(state.getRolloutsCount() - 1, rollout, DecisionRecord.Kind.START, new BitSet());
     }
 
     /** The evidence of the stages is lost, so the gate starts from its plan. */

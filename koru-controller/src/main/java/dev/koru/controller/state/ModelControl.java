@@ -138,14 +138,17 @@ final class ModelControl {
         ControllerState.Builder state = transaction.getState();
         ModelManifest manifest = Models.getUsableModel(state, digest);
         Optional<RolloutRecord> latest = Rollouts.findLatest(state, digest);
-        if (latest.isPresent()
-                && latest.get().getState() != RolloutRecord.State.PROMOTED
-                && !state.getInterruptedRolloutIdsList().contains(latest.get().getId())) {
-            throw ApiException.conflict(
-                    "model '" + manifest.getName() + "' cannot be a baseline: " + Rollouts.describeState(latest.get()));
-        }
         BitSet accepting = Lineages.findCohorts(state.getLineages(), lineage -> acceptsBaseline(lineage, digest));
         BitSet selected = Cohorts.toSet(accepting.stream().filter(cohortFilter));
+        if (latest.isPresent()
+                && latest.get().getState() != RolloutRecord.State.PROMOTED
+                && !LostPromotions.isInterrupted(state, latest.get())) {
+            selected.and(transaction.hasFifthLevel() ? findFormerHolders(state, digest, selected) : new BitSet());
+            if (selected.isEmpty()) {
+                throw ApiException.conflict("model '" + manifest.getName() + "' cannot be a baseline: "
+                        + Rollouts.describeState(latest.get()));
+            }
+        }
         if (transaction.hasFourthLevel()) {
             Cohorts.findCacheCohorts(state).stream()
                     .filter(cohortId -> !Releases.supportsRevision(
@@ -159,14 +162,33 @@ final class ModelControl {
         }
         int modelIndex = Models.getIndex(state, digest);
         state.setModels(modelIndex, state.getModels(modelIndex).toBuilder().setBaseline(true));
-        long interruptedRolloutId = latest.filter(rollout -> rollout.getState() != RolloutRecord.State.PROMOTED)
-                .map(RolloutRecord::getId)
-                .orElse(0L);
-        Lineages.changeCohorts(
-                state, selected::get, lineage -> ClearedHistories.resumeHistory(lineage, digest, interruptedRolloutId));
+        LostPromotions.groupByRollout(state, digest, selected).forEach((index, cohortIds) -> {
+            RolloutRecord rollout = state.getRollouts(index);
+            if (rollout.getState() != RolloutRecord.State.PROMOTED) {
+                Lineages.changeCohorts(
+                        state,
+                        cohortIds::get,
+                        lineage -> ClearedHistories.resumeHistory(lineage, digest, rollout.getId()));
+                selected.andNot(cohortIds);
+            }
+        });
+        Lineages.changeCohorts(state, selected::get, lineage -> ClearedHistories.resumeHistory(lineage, digest, 0));
         if (transaction.hasThirdLevel()) {
             RolloutReconciler.reconcileRollouts(transaction);
         }
+    }
+
+    /** Returns the cohorts that had {@code digest} as their known-good model before a restore, or may have got it in a lost promotion. */
+    private static BitSet findFormerHolders(ControllerState.Builder state, String digest, BitSet cohortIds) {
+        BitSet holders = Lineages.findCohorts(
+                state.getLineages(),
+                lineage -> Lineages.isKnownGood(ClearedHistories.getLastKnownLineage(lineage), digest));
+        LostPromotions.groupByRollout(state, digest, cohortIds).forEach((index, members) -> {
+            if (LostPromotions.isInterrupted(state, state.getRollouts(index))) {
+                holders.or(members);
+            }
+        });
+        return holders;
     }
 
     private static boolean acceptsBaseline(Lineage lineage, String digest) {

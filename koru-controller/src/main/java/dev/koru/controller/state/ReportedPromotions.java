@@ -5,6 +5,7 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.StableIds;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.PromotionReport;
@@ -56,6 +57,13 @@ public final class ReportedPromotions {
     /** Returns {@code rollback} without the retried cohorts of its {@code order}, or empty if it has no others. */
     static Optional<RollBack> omitRetriedCohorts(ControllerState state, RollBack rollback, RevertOrder order) {
         BitSet retried = findRetriedCohorts(state, order);
+        if (FeatureLevels.hasFifthLevel(state.getSettings())
+                && state.getRecoveredOrderIdsList().contains(order.getOrderId())) {
+            // A later view has returned the revocations that remain of this rollback.
+            retried.or(Lineages.findCohorts(
+                    state.getLineages(),
+                    lineage -> !lineage.getRevokedDigestsList().contains(order.getDigest())));
+        }
         if (retried.isEmpty()) {
             return Optional.of(rollback);
         }

@@ -170,7 +170,8 @@ class IsolatedReplicaTest {
         cluster.isolateController(follower);
         cluster.mutate((api, context) -> api.cluster().removeNode(context, follower));
         cluster.runSeconds(10);
-        ControllerCluster.listOthers(follower).forEach(name -> cluster.getMachine(name).kill());
+        ControllerCluster.listOthers(follower)
+                .forEach(name -> cluster.getMachine(name).kill());
         edge.harmCanaries();
 
         cluster.runSeconds(60);

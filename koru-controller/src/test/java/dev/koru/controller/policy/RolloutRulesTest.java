@@ -14,11 +14,17 @@ import dev.koru.api.fleet.Selector;
 import dev.koru.api.json.Json;
 import dev.koru.api.policy.Policy;
 import dev.koru.api.rollout.AdvanceRequest;
+import dev.koru.controller.Controller;
 import dev.koru.controller.testing.ControllerCluster;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RolloutRulesTest {
     private final PolicyFixture fixture = new PolicyFixture();
@@ -173,6 +179,44 @@ class RolloutRulesTest {
                 api -> api.fleet().retireRobots(fixture.createContext(PIPELINE), new RobotRetirement(robotIds, null)));
 
         assertFails(ErrorCode.FORBIDDEN, "override_tokens", () -> fixture.setBaseline(PIPELINE, "v2", Selector.ALL));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recallOfAnUnusedModelDoesNotLimitAFirstBaseline(boolean precedesImport) {
+        fixture.cluster.registerModel("v3", false);
+        if (precedesImport) {
+            fixture.recallModel(PIPELINE, "v3");
+        }
+        fixture.importRows(PIPELINE, createRows(400, 1, "lab", "rev-new", "pick"));
+        fixture.recallModel(PIPELINE, "v3");
+
+        fixture.setBaseline(PIPELINE, "v2", selectSite("lab"));
+
+        assertThat(fixture.countRobots("v2")).isOne();
+        fixture.recallModel(PIPELINE, "v2");
+        assertFails(ErrorCode.FORBIDDEN, "was recalled", () -> fixture.setBaseline(PIPELINE, "v1", selectSite("lab")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void baselineAfterARestoreNeedsAnOverrideUnlessTheHistoryHasItsModel(boolean hasRevocation) throws IOException {
+        if (hasRevocation) {
+            fixture.cluster.registerModel("v3", false);
+            fixture.recallModel(PIPELINE, "v3");
+        }
+        byte[] backup = fixture.cluster.call(api -> api.cluster().createBackup());
+        ControllerCluster.NAMES.forEach(name -> fixture.cluster.getMachine(name).kill());
+        Controller.restore(
+                fixture.cluster.getMachine("c1").getDisk().getRoot(),
+                "c1",
+                new ByteArrayInputStream(backup),
+                Instant.EPOCH);
+        fixture.cluster.startController("c1");
+
+        assertFails(ErrorCode.FORBIDDEN, "override_tokens", () -> fixture.setBaseline(PIPELINE, "v2", Selector.ALL));
+        fixture.setBaseline(PIPELINE, "v1", Selector.ALL);
+        assertThat(fixture.countRobots("v1")).isEqualTo(400);
     }
 
     @Test

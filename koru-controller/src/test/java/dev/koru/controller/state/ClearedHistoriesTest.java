@@ -52,6 +52,50 @@ class ClearedHistoriesTest {
     }
 
     @Test
+    void baselineGivesEachCohortThePromotionOfItsOwnRollout() {
+        fixture.startRollout("first", "v2", false, List.of(List.of(0), List.of(1)));
+        fixture.startRollout("second", "v2", false, List.of(List.of(2), List.of(3)));
+        restoreBackup(fixture.getState());
+        fixture.setBaseline("v2", 0, 1, 2, 3);
+
+        fixture.rollBack("first");
+
+        assertThat(fixture.formatDesiredModels()).isEqualTo("v1 v1 v2 v2 - - - -");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rollbackInOtherCohortsDoesNotBlockTheBaseline(boolean isPromoted) {
+        fixture.startRollout("first", "v2", false, List.of(List.of(0, 1)));
+        if (isPromoted) {
+            fixture.advanceRollout("first");
+        }
+        fixture.startRollout("second", "v2", false, List.of(List.of(2), List.of(3)));
+        fixture.rollBack("second");
+        restoreBackup(fixture.getState());
+
+        assertFails(ErrorCode.CONFLICT, "cannot be a baseline", () -> fixture.setBaseline("v2", 3, 4));
+        fixture.setBaseline("v2", 0, 1, 2, 3, 4);
+
+        assertThat(fixture.formatDesiredModels()).isEqualTo("v2 v2 - - - - - -");
+        fixture.rollBack("first");
+        assertThat(fixture.formatDesiredModels()).isEqualTo("v1 v1 - - - - - -");
+    }
+
+    @Test
+    void rollbackOmitsTheCohortsThatALostPromotionMayHaveLeftWithoutAFallback() {
+        fixture.startRollout("second", "v2", false);
+        restoreBackup(fixture.getState());
+        fixture.recallModel("v1");
+
+        assertFails(ErrorCode.CONFLICT, "because they have no fallback", () -> fixture.rollBack("second", 0, 1));
+        fixture.rollBack("second");
+
+        fixture.setBaseline("v2", 0, 1, 2, 3, 4, 5);
+        assertThat(fixture.formatDesiredModels()).isEqualTo("v2 v2 v2 v2 v2 v2 - -");
+    }
+
+    @Test
     void baselineOfALostReleaseHasFallbacks() {
         restoreBackup(fixture.getState());
         fixture.setBaseline("v2", 0);

@@ -161,9 +161,12 @@ class RecoveryControlTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void orderThatALostRetrySupersededKeepsTheRetriedModel(boolean precedesBaseline) {
-        ControllerState backup = fixture.getState();
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void orderThatALostRetrySupersededKeepsTheRetriedModel(boolean precedesBaseline, boolean backupHasRollout) {
+        ControllerState earlyBackup = fixture.getState();
+        fixture.startRollout("release", "v2", false);
+        ControllerState backup = backupHasRollout ? fixture.getState() : earlyBackup;
+        fixture.setState(earlyBackup);
         RevertOrder order = rollBackAndPromoteARetry();
         ViewUpdate view = captureAssignments();
         fixture.setState(recoverView(Generations.createRecoveredState(backup, Instant.EPOCH), view));

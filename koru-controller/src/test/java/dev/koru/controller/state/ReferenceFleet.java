@@ -291,7 +291,10 @@ final class ReferenceFleet {
             return true;
         }
         Set<Integer> reverted = selectCohorts(cohortId -> requested.contains(cohortId)
-                && !(cohorts.get(cohortId).listLastKnownEntries().equals(List.of(new Entry(release.model, release)))
+                && !((cohorts.get(cohortId).listLastKnownEntries().equals(List.of(new Entry(release.model, release)))
+                                || (cohorts.get(cohortId).listLastKnownEntries().isEmpty()
+                                        && unleased.contains(cohortId)
+                                        && release.members.contains(cohortId)))
                         && countRobots(cohortId) > 0));
         if (reverted.isEmpty() && !requested.isEmpty()) {
             return false;
@@ -448,18 +451,30 @@ final class ReferenceFleet {
         Set<Integer> accepting =
                 selectCohorts(cohortId -> cohorts.get(cohortId).history.isEmpty()
                         && !cohorts.get(cohortId).revoked.contains(model));
+        if (findLatest(model)
+                .filter(latest -> latest.state != RolloutState.PROMOTED && !latest.interrupted)
+                .isPresent()) {
+            accepting.removeIf(
+                    cohortId -> !cohorts.get(cohortId).getLastKnownGood().equals(model)
+                            && findInterrupted(model, cohortId).isEmpty());
+        }
         return !accepting.isEmpty()
                 && isUsable(model)
-                && findLatest(model)
-                        .filter(latest -> latest.state != RolloutState.PROMOTED && !latest.interrupted)
-                        .isEmpty()
                 && changeCohorts(
                         accepting,
                         cohort -> cohort.resumeHistory(
                                 model,
-                                findLatest(model)
-                                        .filter(latest -> latest.state != RolloutState.PROMOTED)
+                                findInterrupted(model, cohorts.indexOf(cohort))
+                                        .or(() -> findLatest(model))
+                                        .filter(release -> release.state != RolloutState.PROMOTED)
                                         .orElse(null)));
+    }
+
+    private Optional<Release> findInterrupted(String model, int cohortId) {
+        return releases.stream()
+                .filter(release -> release.model.equals(model) && release.members.contains(cohortId))
+                .reduce((earlier, later) -> later)
+                .filter(release -> release.interrupted);
     }
 
     /** Adds a robot or moves it. {@code destination} can be a cohort that is not in {@link #cohorts} yet. */

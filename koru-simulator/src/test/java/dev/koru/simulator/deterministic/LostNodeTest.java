@@ -139,6 +139,14 @@ class LostNodeTest {
     }
 
     @Test
+    void statusPrintsTheCommandThatRecoversAPartitionWithOnlyEmptyReplicas() throws IOException {
+        restoreBackup(client.call(api -> api.cluster().createBackup()), 0, true);
+
+        assertThat(readStatus().warnings())
+                .anyMatch(warning -> warning.endsWith("koru cluster recover --partitions 0"));
+    }
+
+    @Test
     void overrideReachesARemovedNodeThatStillVotes() {
         NodeSpec spare = cluster.startSpareNode();
         stopNode(cluster.listNodes().get(cluster.listNodes().size() - 1));
