@@ -17,7 +17,7 @@ public final class ExactTimelines {
 
     private ExactTimelines() {}
 
-    /** Describes each period of one model, without its margins, in which {@code changes} has another one. Only the times in {@code window} are compared. */
+    /** Describes each period of one model, without its margins, in which {@code changes} has another one. A period is skipped if its first compared time precedes {@code window}. */
     public static List<String> findMismatches(
             RobotHistory robot, List<ModelStart> changes, Instant startTime, Interval window) {
         List<String> mismatches = new ArrayList<>();
@@ -53,11 +53,13 @@ public final class ExactTimelines {
             List<ModelStart> changes,
             Instant startTime,
             Interval window) {
+        if (period.startMillis() + MARGIN_MILLIS < window.startMillis()) {
+            return Optional.empty();
+        }
         return LongStream.iterate(
                         period.startMillis() + MARGIN_MILLIS,
                         millis -> millis < period.endMillis() - MARGIN_MILLIS,
                         millis -> millis + 1000)
-                .filter(millis -> millis >= window.startMillis())
                 .filter(millis -> findModelId(changes, startTime.plusMillis(millis)) != modelId)
                 .mapToObj(millis -> "%s ran model %016x in %s, but its timeline differs at %d ms: %s"
                         .formatted(robot.getRobotName(), modelId, period, millis, changes))
