@@ -52,7 +52,9 @@ final class StatusPublisher {
             durableStatus = status;
             output.accept(status);
         } else {
-            storageProblem.ifPresent(problem -> output.accept(problem.applyTo(durableStatus.toBuilder())));
+            // The running model confirms nothing without the stamp, so it is always the current one.
+            storageProblem.ifPresent(problem -> output.accept(
+                    problem.applyTo(durableStatus.toBuilder().setRunningModelId(status.getRunningModelId()))));
         }
     }
 

@@ -125,6 +125,8 @@ class StatusCauseTest extends SingleRobotFixture {
         assertThat(status.getCondition()).isEqualTo(RobotStatus.Condition.CONDITION_STORAGE_FAILED);
         assertThat(status.getCause()).contains("cannot write to the data directory");
         assertThat(status.getConfirmedStamp()).isNotEqualTo(cluster.directive.getStamp());
+        assertThat(status.getKnownGoodModelId()).isEqualTo(ModelDigests.toModelId(MODEL_B.getDigest()));
+        assertThat(status.getRunningModelId()).isEqualTo(ModelDigests.toModelId(MODEL_A.getDigest()));
     }
 
     @Test

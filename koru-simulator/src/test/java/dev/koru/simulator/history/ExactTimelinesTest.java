@@ -13,11 +13,13 @@ class ExactTimelinesTest {
     /** The robot runs the candidate from second 10. */
     @ParameterizedTest
     @CsvSource({"18, 0, 0", "19, 0, 1", "19, 18000, 1", "60, 18001, 0"})
-    void rejectsALateStartUnlessThePeriodPrecedesTheWindow(long timelineSecond, long windowStartMillis, int expectedCount) {
+    void rejectsALateStartUnlessThePeriodPrecedesTheWindow(
+            long timelineSecond, long windowStartMillis, int expectedCount) {
         HistoryFixture history = new HistoryFixture();
         history.switchModel(10_000, HistoryFixture.CANDIDATE);
         String digest = HexFormat.of().toHexDigits(HistoryFixture.CANDIDATE).repeat(4);
-        ModelStart start = new ModelStart(Instant.ofEpochSecond(timelineSecond), "candidate", digest, null, null, null, null);
+        ModelStart start =
+                new ModelStart(Instant.ofEpochSecond(timelineSecond), "candidate", digest, null, null, null, null);
 
         assertThat(ExactTimelines.findMismatches(
                         history.robot.build(), List.of(start), Instant.EPOCH, new Interval(windowStartMillis, 100_000)))
