@@ -6,6 +6,13 @@
 
 **Cause.** After a reboot only the robot's wall clock dates its spool, and the timeline takes each report's model at that time.
 
-**Open.** Ignoring reports that precede their boot's last contact was considered and not built. That contact is on the log clock, which stands still while all replicas are down, so the rule would also drop the true reports of such an outage.
+**Fix.** From feature level 5, the timeline ignores reports that follow a boot's last scored one, and are dated before its last contact. That contact is on the log clock, which stands still while
+all replicas are down, so `TimelineClock` keeps its last 64 offsets from the wall clock. Without them the rule would also drop the true reports of such an outage.
 
-**Test.** `ModelTimelineTest.misdatedReportsOfAnEarlierBootChangeNoEarlierPeriod` is expected to fail.
+**Test.** `ModelTimelineTest.misdatedReportsOfAnEarlierBootChangeNoEarlierPeriod` and `reportsOfAnEarlierBootDateAChangeDuringAnOutageOfThePartition`.
+
+**Cost.** A backlog from before the last contact is ignored too, if the robot has not reported since and restarts before it has sent it.
+
+**Remains.** A step that leaves the reports within the time without contact. A robot that changed its model 100 s earlier, and one whose clock stepped forward by 100 s, send the same.
+Only a server's wall clock, saved by the agent, could tell them apart. That was rejected: a gateway with a wrong clock would then misdate the critical events of all its robots.
+`ModelTimelineTest.changeWithoutAConnectionKeepsItsTimeDespiteAStepOfTheWallClock` is the expected failure.

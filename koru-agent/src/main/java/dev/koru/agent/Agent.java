@@ -92,6 +92,7 @@ public final class Agent {
                 onDurable.run();
             }
         };
+        sender.markStopping();
         supervisor.stop(onStepDone);
         sender.awaitSummaries(STOP_TIMEOUT, () -> spool.saveBlocks(onStepDone));
     }

@@ -186,6 +186,11 @@ public final class FrameSender {
         statusSent = false;
     }
 
+    /** Makes every further status say that the agent is exiting. */
+    public void markStopping() {
+        setInstallation(installation.toBuilder().setStopping(true).build());
+    }
+
     /** Runs {@code onDone} once all summaries are acknowledged, the robot is disconnected or {@code timeout} has passed. */
     public void awaitSummaries(Duration timeout, Runnable onDone) {
         if (summaries.isEmpty() || !connected || timeout.isNegative()) {

@@ -61,6 +61,19 @@ class SummaryTest extends SingleRobotFixture {
     }
 
     @Test
+    void stopSignalHasAStatusThatEndsTheCandidate() {
+        activateCandidate();
+
+        robot.agent.stop(() -> {});
+        cluster.runSeconds(1);
+
+        assertThat(cluster.frames)
+                .filteredOn(frame -> frame.getSummariesList().stream().anyMatch(Summary::getStopped))
+                .singleElement()
+                .matches(frame -> frame.getStatus().getStopping());
+    }
+
+    @Test
     void closesPartialSummaryAfterOneSecond() {
         robot.submitReports(new HealthReport(100, false, 0, 0, 0, 0, 0), 2);
         cluster.runSeconds(1);

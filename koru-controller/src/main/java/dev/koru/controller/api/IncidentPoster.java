@@ -79,7 +79,7 @@ record IncidentPoster(RequestExecutor requests, PartitionCaller partitions, Cont
                         state,
                         IngestRequest.newBuilder()
                                 .setIncidentKeyQuery(
-                                        IncidentKeyQuery.newBuilder().addAllIncidents(converted)))
+                                        IncidentKeyQuery.newBuilder().addAllIncidents(converted).setLeaseMillis(state.getSettings().getLeaseMillis())))
                 .thenApply(responses -> {
                     List<IncidentPosting.Incident> uncounted = new ArrayList<>();
                     BitSet affectedCohortIds = new BitSet();

@@ -1,5 +1,6 @@
 package dev.koru.ingest.state;
 
+import java.util.OptionalLong;
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.proto.RobotSnapshot;
 import dev.koru.protocol.wire.RobotStatus;
@@ -17,6 +18,9 @@ final class BootState {
     long firstSeenMillis;
     long lastSeenMillis;
 
+    /** The reports after this one were made after {@link #lastSeenMillis}. Empty until a later boot sends some. */
+    OptionalLong lastContactSequence;
+
     @Nullable
     RobotStatus status;
 
@@ -27,6 +31,9 @@ final class BootState {
         summarySequence = snapshot.getSummarySequence();
         firstSeenMillis = snapshot.hasFirstSeenMillis() ? snapshot.getFirstSeenMillis() : Long.MAX_VALUE;
         lastSeenMillis = snapshot.getLastSeenMillis();
+        lastContactSequence = snapshot.hasLastContactSequence()
+                ? OptionalLong.of(snapshot.getLastContactSequence())
+                : OptionalLong.empty();
         status = snapshot.hasStatus() ? snapshot.getStatus() : null;
     }
 
@@ -40,6 +47,7 @@ final class BootState {
         if (firstSeenMillis != Long.MAX_VALUE) {
             snapshot.setFirstSeenMillis(firstSeenMillis);
         }
+        lastContactSequence.ifPresent(snapshot::setLastContactSequence);
         if (status != null) {
             snapshot.setStatus(status);
         }

@@ -1,5 +1,6 @@
 package dev.koru.ingest.state;
 
+import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.ingest.segment.EncodedBlock;
 import dev.koru.ingest.segment.ReportStream;
 import dev.koru.protocol.FeatureLevels;
@@ -43,7 +44,7 @@ final class IncidentApplier {
     }
 
     /** Returns what the partition knows of {@code incident}, which may belong to another. */
-    static IncidentContext describeContext(PartitionState state, IncidentPosting.Incident incident) {
+    static IncidentContext describeContext(PartitionState state, IncidentPosting.Incident incident, int leaseMillis) {
         IncidentContext.Builder context =
                 IncidentContext.newBuilder().setCounted(state.incidentKeys.containsKey(incident.getKeyHash()));
         state.robots.findRobot(incident.getRobotName()).ifPresent(robot -> {
@@ -52,6 +53,16 @@ final class IncidentApplier {
                     .findChangeBefore(incident.getEpochMillis())
                     .ifPresent(change ->
                             context.setModelId(change.getModelId()).setModelEpochSeconds(change.getEpochSeconds()));
+            RobotStatus status = robot.getStatus();
+            // The time stays that of the timeline, so that later evidence of another partition wins.
+            if (leaseMillis > 0
+                    && status != null
+                    && ModelRuns.needsLease(status)
+                    && context.getModelId() == status.getRunningModelId()
+                    && incident.getEpochMillis()
+                            > state.toEpochMillis(robot.getLastSeenMillis().orElseThrow()) + leaseMillis) {
+                context.setModelId(status.getKnownGoodModelId());
+            }
         });
         return context.build();
     }

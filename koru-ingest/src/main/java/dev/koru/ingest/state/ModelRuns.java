@@ -55,7 +55,7 @@ final class ModelRuns {
         List<RobotStatusPage.ModelChange> changes = new ArrayList<>();
         for (int index = 0; index < runs.size(); index++) {
             Run run = runs.get(index);
-            long startSeconds = run.kind == Kind.RESUMED && index > 0
+            long startSeconds = (run.kind == Kind.RESUMED || run.kind == Kind.FALLBACK) && index > 0
                     ? Math.min(run.firstSeconds, runs.get(index - 1).lastSeconds + 1)
                     : run.firstSeconds;
             if (run.kind != Kind.RETURN) {
@@ -80,6 +80,26 @@ final class ModelRuns {
                         period.getLastSeconds(),
                         period.getModelId(),
                         cohortId);
+            }
+        }
+    }
+
+    /** Returns true if the robot leaves its running model without its agent, or without contact. */
+    static boolean needsLease(RobotStatus status) {
+        return status.getRunningModelId() != 0 && status.getRunningModelId() != status.getKnownGoodModelId();
+    }
+
+    /**
+     * Returns to the known-good model of {@code status}, whose agent had its last contact at {@code contactSeconds}, and had
+     * ended by {@code endSeconds}. Its spooled reports can delay the return.
+     */
+    void addFallback(RobotStatus status, long contactSeconds, long endSeconds, int cohortId) {
+        if (needsLease(status) && hasModel(runs.size() - 1, status.getRunningModelId())) {
+            Run last = runs.get(runs.size() - 1);
+            last.lastSeconds = Math.max(last.lastSeconds, Math.min(contactSeconds, endSeconds));
+            if (last.lastSeconds < endSeconds) {
+                runs.add(new Run(status.getKnownGoodModelId(), cohortId, endSeconds, endSeconds)
+                        .withKind(Kind.FALLBACK));
             }
         }
     }
@@ -173,6 +193,9 @@ final class ModelRuns {
     /** An enclosing run resumes after {@code added} if it has evidence over {@code skewSeconds} later. */
     private void insertRun(Run added, long skewSeconds) {
         int index = findRunIndex(added.firstSeconds);
+        if (isAfterCandidate(index, added)) {
+            runs.get(++index).firstSeconds = added.firstSeconds;
+        }
         long nextSeconds = index + 1 < runs.size() ? runs.get(index + 1).firstSeconds : Long.MAX_VALUE;
         added.lastSeconds = Math.min(added.lastSeconds, nextSeconds);
         if (hasModel(index, added.modelId)) {
@@ -195,6 +218,15 @@ final class ModelRuns {
             added.lastSeconds = runs.remove(index + 1).lastSeconds;
         }
         runs.add(index + 1, added);
+    }
+
+    /** Returns true if {@code added} is evidence of another model, between the run at {@code index} and its fallback. */
+    private boolean isAfterCandidate(int index, Run added) {
+        return index >= 0
+                && index + 1 < runs.size()
+                && runs.get(index + 1).kind == Kind.FALLBACK
+                && !hasModel(index, added.modelId)
+                && added.firstSeconds > runs.get(index).lastSeconds;
     }
 
     /** Returns the index of the last run that has begun by {@code seconds}, or -1. */

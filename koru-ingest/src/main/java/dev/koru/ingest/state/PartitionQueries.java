@@ -69,7 +69,7 @@ public final class PartitionQueries {
             throw new IllegalArgumentException(problem);
         });
         return query.getIncidentsList().stream()
-                .map(incident -> IncidentApplier.describeContext(state, incident))
+                .map(incident -> IncidentApplier.describeContext(state, incident, query.getLeaseMillis()))
                 .toList();
     }
 

@@ -221,6 +221,9 @@ final class PartitionState {
         if (hasThirdLevel()) {
             timelineClock.observeEntry(Math.max(clockMillis, entry.getClockMillis()), epochMillis);
         }
+        if (hasFifthLevel()) {
+            timelineClock.recordOffset(Math.max(clockMillis, entry.getClockMillis()), epochMillis);
+        }
         if (hasThirdLevel() && !hadThirdLevel) {
             clearCohortsOfRemovedRobots();
             robots.getRobotsWithSlots().forEach(this::raiseToThirdLevel);
@@ -389,6 +392,11 @@ final class PartitionState {
     /** Converts a time on the log clock for a timeline. */
     long toEpochSeconds(long timeMillis) {
         return Math.floorDiv(timelineClock.toEpochMillis(timeMillis, toEpochMillis(timeMillis)), 1000);
+    }
+
+    /** Like {@link #toEpochSeconds}, for a time at which an earlier entry was applied. Empty below feature level 5. */
+    Optional<Long> findPastEpochSeconds(long timeMillis) {
+        return timelineClock.findPastEpochMillis(timeMillis).map(millis -> Math.floorDiv(millis, 1000));
     }
 
     boolean hasSite(int siteId) {

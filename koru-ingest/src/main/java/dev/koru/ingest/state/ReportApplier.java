@@ -293,17 +293,33 @@ final class ReportApplier {
         RobotState robot = state.robots.getRobot(slots[row]);
         long lastMillis = state.clockMillis - getMillisSinceArrival(row) - block.ageMillis();
         long firstMillis = lastMillis - totals.spanMillis();
+        long firstSeconds = Math.max(state.toEpochSeconds(firstMillis), findMinSeconds(row, block));
+        if (firstSeconds > state.toEpochSeconds(lastMillis)) {
+            return;
+        }
         ModelTimeline corrected = state.hasThirdLevel()
                 ? robot.timeline.withRuns(runs -> runs.addReports(
-                        state.toEpochSeconds(firstMillis),
+                        firstSeconds,
                         state.toEpochSeconds(lastMillis),
                         modelId,
                         robot.findCohortIdAt(state.toEpochMillis(firstMillis)),
                         state.hasFifthLevel()))
-                : robot.timeline.withPastModel(state.toEpochSeconds(firstMillis), modelId);
+                : robot.timeline.withPastModel(firstSeconds, modelId);
         if (!corrected.equals(robot.timeline)) {
             state.robots.getRobotForChange(slots[row]).timeline = corrected;
         }
+    }
+
+    /** The robot's wall clock dates the spool of an earlier boot, and can put it before that boot's last contact. */
+    private long findMinSeconds(int row, EncodedBlock block) {
+        return state.hasFifthLevel() && columns.getInt(row, ReportColumn.EARLIER_BOOT) != 0
+                ? state.robots
+                        .getRobotForChange(slots[row])
+                        .findLastContactBeforeSpool(columns.getLong(row, ReportColumn.BOOT_ID), block.firstSequence())
+                        .flatMap(state::findPastEpochSeconds)
+                        .map(contactSeconds -> contactSeconds - ModelTimeline.MAX_SKEW_SECONDS)
+                        .orElse(Long.MIN_VALUE)
+                : Long.MIN_VALUE;
     }
 
     private void sumReadings(int row, EncodedBlock block) {

@@ -254,6 +254,19 @@ final class RobotState {
                 .findFirst();
     }
 
+    /** Like {@link #findLastContactBefore}, for an ended boot whose spool arrives in any order. It ignores what that spool scores. */
+    Optional<Long> findLastContactBeforeSpool(long bootId, long sequence) {
+        saveCurrentBoot();
+        for (BootState boot : boots) {
+            if (boot.id == bootId && boot.firstSeenMillis != Long.MAX_VALUE) {
+                long contactSequence = boot.lastContactSequence.orElse(boot.scoredSequences.getLastOrZero());
+                boot.lastContactSequence = OptionalLong.of(contactSequence);
+                return contactSequence < sequence ? Optional.of(boot.lastSeenMillis) : Optional.empty();
+            }
+        }
+        return Optional.empty();
+    }
+
     boolean hasOnlySignals(long bootId) {
         return boots.stream()
                         .anyMatch(boot -> boot.id == bootId

@@ -1,5 +1,6 @@
 package dev.koru.ingest.state;
 
+import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.gate.count.PartitionCounter;
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.state.RobotRows.Field;
@@ -173,15 +174,28 @@ final class SummaryApplier {
         }
         if (change.hasStatus()
                 && (boot.status == null || change.getStatus().getSequence() >= boot.status.getSequence())) {
+            boolean isNewBoot = boot.status == null && isLatestFrame;
+            RobotStatus previousStatus = robot.getStatus();
             boot.status = change.getStatus();
             if (state.hasFifthLevel()) {
                 long sendMillis = getArrivalMillis(row) - Integer.toUnsignedLong(change.getStatusDelayMillis());
+                if (isNewBoot
+                        && previousStatus != null
+                        && previousStatus.getRunningModelId() != change.getStatus().getKnownGoodModelId()) {
+                    state.findPastEpochSeconds(robot.getLastSeenMillis().orElseThrow())
+                            .ifPresent(contactSeconds ->
+                                    addFallback(robot, previousStatus, contactSeconds, state.toEpochSeconds(sendMillis)));
+                }
                 robot.timeline = robot.timeline.withRuns(runs -> runs.addOrderedStatus(
                         bootId,
                         change.getStatus(),
                         state.toEpochSeconds(sendMillis),
                         state.toEpochSeconds(state.clockMillis),
                         robot.cohortId));
+                if (change.getStatus().getStopping() && isLatestFrame) {
+                    long stopSeconds = state.toEpochSeconds(sendMillis);
+                    addFallback(robot, change.getStatus(), stopSeconds, stopSeconds + 1);
+                }
             } else if (state.hasThirdLevel()) {
                 robot.timeline = robot.timeline.withRuns(runs -> runs.addStatus(
                         state.toEpochSeconds(getArrivalMillis(row)),
@@ -199,6 +213,11 @@ final class SummaryApplier {
                     state.toEpochSeconds(getArrivalMillis(row)), boot.status.getRunningModelId(), robot.cohortId);
         }
         return boot;
+    }
+
+    private static void addFallback(RobotState robot, RobotStatus status, long contactSeconds, long endSeconds) {
+        robot.timeline =
+                robot.timeline.withRuns(runs -> runs.addFallback(status, contactSeconds, endSeconds, robot.cohortId));
     }
 
     /** Returns the new highest sequence number of the row's boot. */

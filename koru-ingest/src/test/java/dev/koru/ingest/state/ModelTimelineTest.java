@@ -1,5 +1,8 @@
 package dev.koru.ingest.state;
 
+import dev.koru.protocol.wire.IncidentContext;
+import dev.koru.protocol.wire.IncidentKeyQuery;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.junit.jupiter.api.Assertions.assertAll;
@@ -263,18 +266,93 @@ class ModelTimelineTest {
 
     /** The robot got the candidate after second 100, and its wall clock stepped forward by 150 s before its next boot. */
     @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void misdatedReportsOfAnEarlierBootChangeNoEarlierPeriod() {
+    void misdatedReportsOfAnEarlierBootChangeNoEarlierPeriod() throws IOException {
         partition.clockMillis = 100_000;
         sendStatus(GOOD, 0);
         partition.clockMillis = 300_000;
-        ReportRow.Builder frame = TestFleet.createReportFrame(0, 160, 21);
-        frame.getBlockBuilder().setModelId(CANDIDATE).setAgeMillis(270_000);
 
-        partition.applyReports(frame.setBootId(9));
+        sendEarlierBootReports(CANDIDATE, 181, 31, 40);
+        partition.restartFromSnapshot();
+        sendEarlierBootReports(CANDIDATE, 160, 10, 30);
+
+        assertThat(listChanges()).containsExactly(tuple(0L, GOOD));
+    }
+
+    /** The robot left the candidate at second 250, and its wall clock stepped forward by 100 s before its next boot. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void changeWithoutAConnectionKeepsItsTimeDespiteAStepOfTheWallClock() {
+        partition.clockMillis = 100_000;
+        sendStatus(CANDIDATE, 0);
+        partition.clockMillis = 400_000;
+
+        sendEarlierBootReports(GOOD, 250, 150, 170);
 
         List<Tuple> changes = listChanges();
-        assertAll(() -> assertThat(changes).doesNotContain(tuple(10L, CANDIDATE)));
+        assertAll(() -> assertThat(changes).endsWith(tuple(250L, GOOD)));
+    }
+
+    @Test
+    void reportsOfAnEarlierBootDateAChangeDuringAnOutageOfThePartition() throws IOException {
+        partition.clockMillis = 100_000;
+        sendStatus(CANDIDATE, 0);
+        partition.clockMillis = 101_000;
+        ReportRow.Builder frame = TestFleet.createReportFrame(0, 220, 21).setBootId(9);
+        frame.getBlockBuilder().setModelId(GOOD).setAgeMillis(760_000);
+        partition.applyEntry(PartitionEntry.newBuilder().setEpochMillis(2_000_000));
+        partition.restartFromSnapshot();
+
+        partition.applyEntry(PartitionEntry.newBuilder()
+                .setEpochMillis(2_000_000)
+                .setReportBatch(TestFleet.createReportBatch(frame)));
+
+        assertThat(listChanges()).endsWith(tuple(220L, GOOD));
+    }
+
+    @Test
+    void candidateEndsWhenItsAgentStops() {
+        sendCanaryStatus(10, false);
+        sendCanaryStatus(50, true);
+
+        assertThat(listChanges()).endsWith(tuple(10L, CANDIDATE), tuple(51L, GOOD));
+    }
+
+    /** The agent dies at {@code lastSecond}, and the next one reports without a model from second 295. */
+    @ParameterizedTest
+    @ValueSource(ints = {50, 90})
+    void candidateEndsWithTheLastEvidenceOfAKilledAgent(int lastSecond) throws IOException {
+        sendCanaryStatus(10, false);
+        partition.clockMillis = 50_000;
+        partition.applySummaries(1, TestFleet.createSummaryFrame(0, ++statusSequence, 0));
+        partition.clockMillis = 300_000;
+        partition.applySummaries(
+                1,
+                TestFleet.createSummaryFrame(0, 1, 0)
+                        .setBootId(9)
+                        .setStatus(RobotStatus.newBuilder().setSequence(1).setKnownGoodModelId(GOOD)));
+        partition.restartFromSnapshot();
+        ReportRow.Builder frame = TestFleet.createReportFrame(0, 1, 3).setBootId(9);
+        frame.getBlockBuilder().setBootId(9).setModelId(0).setAgeMillis(3000);
+        partition.applyReports(frame);
+
+        sendEarlierBootReports(CANDIDATE, 50, 50, lastSecond);
+
+        assertThat(listChanges()).endsWith(tuple(10L, CANDIDATE), tuple(lastSecond + 1L, GOOD), tuple(295L, 0L));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"129, 120000, true", "131, 120000, false", "131, 0, true"})
+    void incidentOfAnOfflineCanaryHasTheCandidateUntilItsLeaseEnds(
+            int incidentSecond, int leaseMillis, boolean expectedCandidate) {
+        sendCanaryStatus(10, false);
+        partition.clockMillis = 200_000;
+        partition.applySummaries(1);
+        IncidentKeyQuery.Builder query = IncidentKeyQuery.newBuilder().setLeaseMillis(leaseMillis);
+        query.addIncidentsBuilder().setRobotName("robot-0").setEpochMillis(1_000_000 + 1000L * incidentSecond);
+
+        assertThat(partition.stateMachine.getQueries().describeIncidents(query.build()))
+                .extracting(IncidentContext::getModelId)
+                .containsExactly(expectedCandidate ? CANDIDATE : GOOD);
     }
 
     @Test
@@ -296,6 +374,28 @@ class ModelTimelineTest {
                         .setStatus(RobotStatus.newBuilder()
                                 .setSequence(statusSequence)
                                 .setRunningModelId(modelId)));
+    }
+
+    private void sendCanaryStatus(int second, boolean stopping) {
+        partition.clockMillis = 1000L * second;
+        partition.applySummaries(
+                1,
+                TestFleet.createSummaryFrame(0, ++statusSequence, 0)
+                        .setStatus(RobotStatus.newBuilder()
+                                .setSequence(statusSequence)
+                                .setRunningModelId(CANDIDATE)
+                                .setKnownGoodModelId(GOOD)
+                                .setStopping(stopping)));
+    }
+
+    /** Sends one report for each second, from the spool of the next boot. */
+    private void sendEarlierBootReports(long modelId, int firstSequence, int firstSecond, int lastSecond) {
+        ReportRow.Builder frame = TestFleet.createReportFrame(0, firstSequence, lastSecond - firstSecond + 1);
+        frame.getBlockBuilder()
+                .setModelId(modelId)
+                .setScorable(true)
+                .setAgeMillis(partition.clockMillis - 1000L * lastSecond);
+        partition.applyReports(frame.setBootId(9));
     }
 
     /** Sends one report for each second. Its sequence number is that second. */
