@@ -2,11 +2,18 @@
 
 **Found by** the project's own measurements.
 
-| Case | Effect | Why it remains |
+No report counts twice, and no confirmed report is lost. A gap is too large or too small in these cases.
+
+| Case | Effect | State |
 |---|---|---|
-| An agent stores a report, and its confirmation does not reach the client | The report is also in a gap | Not tried. Each report would need a client's number, saved in the same write as the report |
+| The disk fails, and the agent restarts | Every report since the failure was in the cluster and in a gap | Fixed: with a failing disk, the cluster's acknowledgement confirms a report |
+| A client closes while the agent is frozen | Its reports are stored after all | [The agent deletes that gap](shutdown-loses-last-reports.md) |
+| The agent dies between storing a report and confirming it, or a client's queue of 2 MiB overflows | The report is also in a gap | Open |
 | The robot loses power, or the client is killed while no agent runs | The unconfirmed reports are in no gap | No fix exists without an fsync for each report: a client that sent ten reports in its last second and one that sent none leave the same disk |
 
-No report counts twice, and no confirmed report is lost. In the first case the gate and the exports have the report.
+**The open case.** Saving each client's report number with the spool was designed and not built. It cannot be exact: a block is sent while it is written, so that a slow disk delays no
+report, and the next agent cannot know whether an unwritten block arrived. It also needs a new request at each connection, whose refusal by an earlier agent a client takes for that of
+`attach`. It would then not wait for that agent's assignment. An exact count needs the client's numbers in the partition's log.
 
-**Test.** `clients/python/tests/test_known_issues.py`, an expected failure. The power loss has none.
+**Test.** `ReportSpoolTest.failingDiskConfirmsOnlyWhatTheClusterHasStored`. The expected failures are `clients/python/tests/test_known_issues.py` and
+`ReportSpoolTest.reportsOfTheLastSecondBeforeAPowerLossAreStoredOrInAGap`.

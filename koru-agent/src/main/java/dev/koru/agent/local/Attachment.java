@@ -128,6 +128,10 @@ final class Attachment {
         applyAssignment(assignment, revertSequence);
     }
 
+    void setUnretainableDigest(@Nullable String digest) {
+        unretainableDigest = digest;
+    }
+
     void stopRetaining(String digest) {
         unretainableDigest = digest;
         recordFailedModel(digest);

@@ -61,6 +61,7 @@ public final class SocketControlProcess extends LocalControlProcess {
     private @Nullable String runningDigest;
     private @Nullable String preloadedDigest;
     private @Nullable String failedDigest;
+    private @Nullable String unretainableDigest;
     private long revertSequence;
     private boolean revertConfirmed;
     private boolean awaitingPreviousProcess;
@@ -196,6 +197,11 @@ public final class SocketControlProcess extends LocalControlProcess {
             if (isLoading() || (assignment.preloadDigest() != null && assignment.permit() != null)) {
                 digest = assignment.preloadDigest();
             }
+            String retainedDigest = assignment.retainedDigest();
+            if (retainedDigest != null && runningDigest != null && !attachment.isLoaded(retainedDigest)) {
+                // A load that exhausts the memory would end every later process too.
+                unretainableDigest = retainedDigest;
+            }
             closeAttachment();
             Listener events = Objects.requireNonNull(listener);
             LOG.warn("The control process exited without detaching, on model {}", digest);
@@ -323,6 +329,7 @@ public final class SocketControlProcess extends LocalControlProcess {
         loadTimer.setDelay(options.loadTimeout().toMillis());
         attachment = new Attachment(
                 eventLoop, client, version, options, checker, events::onModelDamaged, this::updateFallbackLoadTimer);
+        attachment.setUnretainableDigest(unretainableDigest);
         revertConfirmed = false;
         runningDigest = null;
         preloadedDigest = null;

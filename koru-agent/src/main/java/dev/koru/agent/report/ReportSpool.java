@@ -42,6 +42,12 @@ public final class ReportSpool {
     private final Deque<SpoolBlock> unsentGaps = new ArrayDeque<>(0);
 
     private final List<SentBlock> sentBlocks = new ArrayList<>(2);
+    private final List<ForeignBlock> unsavedForeignBlocks = new ArrayList<>(0);
+
+    /** The last block of this boot has these. */
+    private long bootId;
+
+    private long lastSequence;
     private long unsentBytes;
     private long backlogStartMillis = Long.MIN_VALUE;
     private int usedWindowBytes;
@@ -51,7 +57,10 @@ public final class ReportSpool {
 
     private record SentBlock(SpoolBlock block, int cost) {}
 
-    /** {@code saveListener} receives a sequence number through which the reports of this boot are durable. */
+    /** {@code precedingSequence} is that of the last report of this boot before the block was added. */
+    private record ForeignBlock(long bootId, long precedingSequence, Runnable onDurable) {}
+
+    /** {@code saveListener} receives a sequence number through which the reports of this boot are durable, here or in the cluster. */
     public ReportSpool(AgentStorage storage, long capacityBytes, LongConsumer saveListener) {
         this.saveListener = saveListener;
         this.storage = storage;
@@ -70,8 +79,10 @@ public final class ReportSpool {
 
     void addBlock(SpoolBlock block) {
         enqueueBlock(block);
-        long lastSequence = block.firstSequence() + block.reportCount() - 1;
-        Runnable onDurable = () -> saveListener.accept(lastSequence);
+        long blockSequence = block.firstSequence() + block.reportCount() - 1;
+        bootId = block.bootId();
+        lastSequence = blockSequence;
+        Runnable onDurable = () -> saveListener.accept(blockSequence);
         if (!storage.appendBlock(block, unsentBytes + usedWindowBytes, onDurable)) {
             saveBlocks(onDurable);
         }
@@ -80,7 +91,9 @@ public final class ReportSpool {
     /** Adds a block whose sequence numbers are not those of this boot. */
     void addForeignBlock(SpoolBlock block, Runnable onDurable) {
         enqueueBlock(block);
-        saveBlocks(onDurable);
+        ForeignBlock foreign = new ForeignBlock(block.bootId(), lastSequence, onDurable);
+        unsavedForeignBlocks.add(foreign);
+        saveBlocks(() -> confirmForeignBlock(foreign));
     }
 
     /**
@@ -141,6 +154,9 @@ public final class ReportSpool {
                     && block.firstSequence() == range.getFirstSequence()
                     && block.reportCount() == range.getReportCount()) {
                 usedWindowBytes -= sentBlocks.remove(index).cost();
+                if (unsentBlocks.isEmpty() && unsentGaps.isEmpty() && storage.findFailure().isPresent()) {
+                    confirmAcknowledgedReports();
+                }
                 return;
             }
         }
@@ -156,6 +172,28 @@ public final class ReportSpool {
     /** Holds late blocks for a random time, so that a site's backlogs do not compete with its handshakes and summaries. */
     void delayBacklog(long nowMillis, RandomGenerator random) {
         backlogStartMillis = nowMillis + random.nextLong(1 + Math.min(unsentBytes, MAX_BACKLOG_DELAY_MILLIS));
+    }
+
+    /** A failing disk confirms nothing, so a client would declare the reports that the cluster has as a gap. */
+    private void confirmAcknowledgedReports() {
+        long acknowledgedSequence = sentBlocks.stream()
+                .map(SentBlock::block)
+                .filter(block -> block.bootId() == bootId)
+                .mapToLong(block -> block.firstSequence() - 1)
+                .reduce(lastSequence, Math::min);
+        for (ForeignBlock foreign : List.copyOf(unsavedForeignBlocks)) {
+            if (foreign.precedingSequence() <= acknowledgedSequence
+                    && sentBlocks.stream().noneMatch(sent -> sent.block().bootId() == foreign.bootId())) {
+                confirmForeignBlock(foreign);
+            }
+        }
+        saveListener.accept(acknowledgedSequence);
+    }
+
+    private void confirmForeignBlock(ForeignBlock foreign) {
+        if (unsavedForeignBlocks.remove(foreign)) {
+            foreign.onDurable().run();
+        }
     }
 
     /** Empties {@code blocks} one at a time, because merging copies them, and the heap has no room for two spools. */

@@ -103,6 +103,22 @@ class SocketControlProcessTest implements ControlProcess.Listener {
         assertThat(assignment.fallbackDigest()).isEqualTo(OLD);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void exitDuringTheLoadOfTheRetainedModelEndsItsRetention(boolean loaded) throws IOException {
+        runModel(2, NEW);
+        assignModels(NEW, null, OLD);
+        if (loaded) {
+            control.handleRequest(client, new ControlRequest.Loaded(OLD));
+        }
+
+        control.onClientClosed(client);
+        attachClient(2);
+        assignModels(NEW, null, OLD);
+
+        assertThat(assignment.retainedDigest()).isEqualTo(loaded ? OLD : null);
+    }
+
     @Test
     void exitDuringTheLoadOfTheKnownGoodModelIsItsFailure() throws IOException {
         attachClient(2);

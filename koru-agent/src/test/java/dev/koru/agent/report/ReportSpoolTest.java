@@ -1,5 +1,8 @@
 package dev.koru.agent.report;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.koru.agent.SimulatedRobot.NORMAL_REPORT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -148,6 +151,46 @@ class ReportSpoolTest extends SingleRobotFixture {
                 .filteredOn(ReportBlock::getGap)
                 .extracting(ReportBlock::getBootId, ReportBlock::getFirstSequence, ReportBlock::getReportCount)
                 .containsOnly(tuple(77L, 11L, 3), tuple(77L, 11L, 5));
+    }
+
+    @Test
+    void failingDiskConfirmsOnlyWhatTheClusterHasStored() {
+        AtomicLong durableSequence = new AtomicLong();
+        AtomicLong gapConfirmationCount = new AtomicLong();
+        robot.agent.setSaveListener(durableSequence::set);
+        robot.machine.getDisk().setErrorProbability(1);
+        robot.agent.submitNumberedGap(77, 0, 3, gapConfirmationCount::incrementAndGet);
+        robot.submitReports(NORMAL_REPORT, 10);
+        cluster.runSeconds(3);
+        assertThat(durableSequence).hasValue(10);
+        assertThat(gapConfirmationCount).hasValue(1);
+
+        robot.disconnect();
+        robot.agent.submitNumberedGap(77, 3, 3, gapConfirmationCount::incrementAndGet);
+        robot.submitReports(NORMAL_REPORT, 10);
+        assertThat(durableSequence).hasValue(10);
+        assertThat(gapConfirmationCount).hasValue(1);
+
+        robot.machine.getDisk().setErrorProbability(0);
+        cluster.runSeconds(10);
+        assertThat(gapConfirmationCount).hasValue(2);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void reportsOfTheLastSecondBeforeAPowerLossAreStoredOrInAGap() {
+        robot.submitReports(NORMAL_REPORT, 3);
+        cluster.runSeconds(3);
+        robot.submitReports(new HealthReport(10, true, 0, 0, 0, 0, 0), 5);
+
+        robot.cyclePower();
+        drainSpool();
+
+        long lastSequence = cluster.listBlocks().stream()
+                .mapToLong(block -> block.getFirstSequence() + block.getReportCount() - 1)
+                .max()
+                .orElseThrow();
+        assertAll(() -> assertThat(lastSequence).isEqualTo(8));
     }
 
     @Test
