@@ -154,7 +154,9 @@ public final class ReportSpool {
                     && block.firstSequence() == range.getFirstSequence()
                     && block.reportCount() == range.getReportCount()) {
                 usedWindowBytes -= sentBlocks.remove(index).cost();
-                if (unsentBlocks.isEmpty() && unsentGaps.isEmpty() && storage.findFailure().isPresent()) {
+                if (unsentBlocks.isEmpty()
+                        && unsentGaps.isEmpty()
+                        && storage.findFailure().isPresent()) {
                     confirmAcknowledgedReports();
                 }
                 return;

@@ -1,11 +1,9 @@
 package dev.koru.agent.report;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.opentest4j.MultipleFailuresError;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.koru.agent.SimulatedRobot.NORMAL_REPORT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.agent.FakeGateway;
 import dev.koru.agent.SimulatedRobot;
@@ -21,6 +19,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class ReportSpoolTest extends SingleRobotFixture {
     @Test

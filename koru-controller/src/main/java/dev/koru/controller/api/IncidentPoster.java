@@ -78,8 +78,9 @@ record IncidentPoster(RequestExecutor requests, PartitionCaller partitions, Cont
                 .sendToAll(
                         state,
                         IngestRequest.newBuilder()
-                                .setIncidentKeyQuery(
-                                        IncidentKeyQuery.newBuilder().addAllIncidents(converted).setLeaseMillis(state.getSettings().getLeaseMillis())))
+                                .setIncidentKeyQuery(IncidentKeyQuery.newBuilder()
+                                        .addAllIncidents(converted)
+                                        .setLeaseMillis(state.getSettings().getLeaseMillis())))
                 .thenApply(responses -> {
                     List<IncidentPosting.Incident> uncounted = new ArrayList<>();
                     BitSet affectedCohortIds = new BitSet();

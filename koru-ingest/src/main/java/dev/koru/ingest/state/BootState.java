@@ -1,9 +1,9 @@
 package dev.koru.ingest.state;
 
-import java.util.OptionalLong;
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.proto.RobotSnapshot;
 import dev.koru.protocol.wire.RobotStatus;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** What a partition remembers of one start of a robot's agent. {@link RobotRows} can have newer values. */

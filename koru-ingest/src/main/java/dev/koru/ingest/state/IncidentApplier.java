@@ -1,6 +1,5 @@
 package dev.koru.ingest.state;
 
-import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.ingest.segment.EncodedBlock;
 import dev.koru.ingest.segment.ReportStream;
 import dev.koru.protocol.FeatureLevels;
@@ -11,6 +10,7 @@ import dev.koru.protocol.report.MetricReading;
 import dev.koru.protocol.report.ReportCodec;
 import dev.koru.protocol.wire.IncidentContext;
 import dev.koru.protocol.wire.IncidentPosting;
+import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.RobotStatusPage;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package dev.koru.ingest.state;
 
-import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.gate.count.PartitionCounter;
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.state.RobotRows.Field;
@@ -10,6 +9,7 @@ import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.report.SummaryBatchWriter;
 import dev.koru.protocol.report.SummaryColumn;
 import dev.koru.protocol.wire.Batch;
+import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.SummaryBatch;
 import java.util.Arrays;
 import java.util.List;
@@ -181,10 +181,11 @@ final class SummaryApplier {
                 long sendMillis = getArrivalMillis(row) - Integer.toUnsignedLong(change.getStatusDelayMillis());
                 if (isNewBoot
                         && previousStatus != null
-                        && previousStatus.getRunningModelId() != change.getStatus().getKnownGoodModelId()) {
+                        && previousStatus.getRunningModelId()
+                                != change.getStatus().getKnownGoodModelId()) {
                     state.findPastEpochSeconds(robot.getLastSeenMillis().orElseThrow())
-                            .ifPresent(contactSeconds ->
-                                    addFallback(robot, previousStatus, contactSeconds, state.toEpochSeconds(sendMillis)));
+                            .ifPresent(contactSeconds -> addFallback(
+                                    robot, previousStatus, contactSeconds, state.toEpochSeconds(sendMillis)));
                 }
                 robot.timeline = robot.timeline.withRuns(runs -> runs.addOrderedStatus(
                         bootId,

@@ -1,11 +1,11 @@
 package dev.koru.ingest.state;
 
+import dev.koru.ingest.proto.PartitionSnapshot;
 import dev.koru.ingest.proto.PartitionSnapshot.ClockOffset;
-import java.util.Optional;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import dev.koru.ingest.proto.PartitionSnapshot;
-import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**

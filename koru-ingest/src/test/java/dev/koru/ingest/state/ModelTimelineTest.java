@@ -1,8 +1,5 @@
 package dev.koru.ingest.state;
 
-import dev.koru.protocol.wire.IncidentContext;
-import dev.koru.protocol.wire.IncidentKeyQuery;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.junit.jupiter.api.Assertions.assertAll;
@@ -11,6 +8,8 @@ import dev.koru.ingest.ReportRow;
 import dev.koru.ingest.SummaryRow;
 import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.proto.PartitionEntry;
+import dev.koru.protocol.wire.IncidentContext;
+import dev.koru.protocol.wire.IncidentKeyQuery;
 import dev.koru.protocol.wire.IncidentPosting;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.RobotStatusQuery;
@@ -26,6 +25,7 @@ import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
