@@ -6,8 +6,8 @@
 
 **Cause.** The status from before the switch waited in the paused node's socket, which its age omits. The next one was dated correctly, and so before it.
 
-**Fix.** From feature level 5, a status is not dated before an earlier one of the same boot.
+**Fix.** From feature level 5, a status is not dated before an earlier one of the same boot. The first form let a repeated status lower that bound, which seed 303498 showed.
 
-**Test.** `ModelTimelineTest.statusNeverPrecedesAnEarlierOneOfItsBoot`.
+**Tests.** `ModelTimelineTest.statusNeverPrecedesAnEarlierOne*`.
 
 **Cost.** About 20 bytes per robot in a snapshot.

@@ -6,10 +6,10 @@
 
 **Cause.** A run keeps only its first and last evidence. The status without a model split the run, and the next status that had not expired then dated the return. [The earlier fix](delayed-status-interrupts-timeline.md) covered only the first second of a run. In the opposite order, a status that was dated just after the start of a block cut off the rest of that block.
 
-**Fix.** From feature level 5, a timeline keeps its four latest periods of consecutive reports, and adds them again after a status. A block resumes after another model that is dated in its first 5 s.
+**Fix.** From feature level 5, a timeline keeps its four latest periods of consecutive reports, and adds them again after a status or an older block. The first form omitted the block, which seeds 302434 and 302843 showed. A block resumes after another model that is dated in its first 5 s.
 
 **Rejected.** Letting the split model always resume at once would shorten a real stop to one second.
 
-**Tests.** `ModelTimelineTest`: `reportsThatOvertookAStatusDateTheReturnOfTheirModel`, `keepsAStopBetweenReportsThatOvertookItsStatus` and `statusFromJustBeforeASwitchDoesNotEndLaterReports`.
+**Tests.** `ModelTimelineTest`: `reportsThatOvertookAStatusDateTheReturnOfTheirModel`, `reportsThatOvertookThoseOfAnotherModelDateTheReturnOfTheirOwn`, `keepsAStopBetweenReportsThatOvertookItsStatus` and `statusFromJustBeforeASwitchDoesNotEndLaterReports`.
 
 **Cost.** Up to 100 bytes per robot, until its next status.

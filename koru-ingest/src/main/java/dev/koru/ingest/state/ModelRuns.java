@@ -70,11 +70,15 @@ final class ModelRuns {
      * overtaken it are added again, so that they date the return of their model.
      */
     void addOrderedStatus(long bootId, RobotStatus status, long sendSeconds, long nowSeconds, int cohortId) {
-        long seconds = recent.recordStatus(bootId, status.getSequence(), sendSeconds, nowSeconds);
+        long seconds = recent.recordStatus(bootId, sendSeconds, nowSeconds);
         addStatus(seconds, nowSeconds, status.getRunningModelId(), cohortId, true);
+        restoreLaterReports(seconds, status.getRunningModelId(), cohortId);
+    }
+
+    /** Adds the recent reports again that follow the evidence of {@code modelId} at {@code seconds}, which has split their run. */
+    private void restoreLaterReports(long seconds, long modelId, int cohortId) {
         for (StoredModelChanges.ReportPeriod period : recent.listReportPeriods()) {
-            if (period.getModelId() != status.getRunningModelId()
-                    && period.getLastSeconds() > seconds + ModelTimeline.MAX_SKEW_SECONDS) {
+            if (period.getModelId() != modelId && period.getLastSeconds() > seconds + ModelTimeline.MAX_SKEW_SECONDS) {
                 insertReports(
                         Math.max(period.getFirstSeconds(), seconds + 1),
                         period.getLastSeconds(),
@@ -145,6 +149,7 @@ final class ModelRuns {
                     .orElse(firstSeconds);
         }
         insertReports(startSeconds, lastSeconds, modelId, cohortId);
+        restoreLaterReports(lastSeconds, modelId, cohortId);
     }
 
     private void insertReports(long firstSeconds, long lastSeconds, long modelId, int cohortId) {

@@ -27,13 +27,12 @@ final class RecentEvidence {
      * Returns the time of a status, which is not before that of an earlier one of its boot. Drops the periods that ended
      * before it, or that a wrong wall clock has dated after {@code nowSeconds}.
      */
-    long recordStatus(long bootId, long sequence, long sendSeconds, long nowSeconds) {
-        long seconds = lastStatus != null && lastStatus.getBootId() == bootId && lastStatus.getSequence() < sequence
+    long recordStatus(long bootId, long sendSeconds, long nowSeconds) {
+        long seconds = lastStatus != null && lastStatus.getBootId() == bootId
                 ? Math.max(sendSeconds, Math.min(lastStatus.getEpochSeconds(), nowSeconds))
                 : sendSeconds;
         lastStatus = LastStatus.newBuilder()
                 .setBootId(bootId)
-                .setSequence(sequence)
                 .setEpochSeconds(seconds)
                 .build();
         periods.removeIf(period -> period.getLastSeconds() < seconds || period.getLastSeconds() > nowSeconds);

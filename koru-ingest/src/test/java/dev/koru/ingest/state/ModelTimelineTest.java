@@ -147,6 +147,30 @@ class ModelTimelineTest {
     }
 
     @Test
+    void statusNeverPrecedesAnEarlierOneThatWasRepeatedWithItsTrueAge() {
+        partition.clockMillis = 30_000;
+        sendStatus(GOOD, 0);
+        statusSequence--;
+        sendStatus(GOOD, 2000);
+        sendReports(CANDIDATE, 29, 29);
+
+        sendStatus(CANDIDATE, 1000);
+
+        assertThat(listChanges()).endsWith(tuple(30L, CANDIDATE));
+    }
+
+    @Test
+    void reportsThatOvertookThoseOfAnotherModelDateTheReturnOfTheirOwn() {
+        partition.clockMillis = 100_000;
+        sendReports(GOOD, 67, 88);
+        sendReports(CANDIDATE, 50, 66);
+
+        sendStatus(GOOD, 20_000);
+
+        assertThat(listChanges()).containsExactly(tuple(0L, GOOD), tuple(50L, CANDIDATE), tuple(67L, GOOD));
+    }
+
+    @Test
     void statusThatWaitedInTheNetworkIsDatedByItsSending() {
         partition.clockMillis = 54_000;
         SummaryRow.Builder frame = TestFleet.createSummaryFrame(0, 2, 0)
