@@ -9,6 +9,8 @@
 **Fix.** After a restore, such an enrollment asks the partitions. A robot that has connected has a key, so only an admin or an enrollment reset lets it enroll again.
 
 **Still open** for a robot that no partition has seen. No surviving node can tell it from a robot that is yet to enroll, which must be accepted.
+The robot's certificate is the only trace, and it is not presented before the robot connects. Refusing every robot without a key would end the enrollment by enroller tokens after any restore.
+The token gains nothing that it could not do at the time of the backup. Storing each enrollment in a partition too would help only where that survives, and was not built.
 
 **Test.** `ControllerRestoreTest.enrollerCannotReplaceTheLostKeyOfARobotThatHasConnected`. Expected to fail: `ControllerKnownIssuesTest.robotThatEnrolledAfterTheBackupAndNeverConnectedCannotBeEnrolledAgain`.
 

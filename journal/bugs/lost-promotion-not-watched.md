@@ -12,6 +12,7 @@
 **Still open** if no log has the rollout. Its specification is then lost, and two fleets that look alike need opposite answers: one whose rollout had the default
 watch, and one whose rollout was in shadow mode, had no watch or declared a warm-up, where a default watch would roll back without consent. A plan that names cohorts or
 metrics which the backup lacks is dropped too, because their ids may be reused.
+A gateway that outlives the controllers' disks could keep the plan, but would get it with its view and write it before it acknowledges an order. That was not built.
 
 **Test.** `ControllerRestoreTest.gateWatchesAPromotionThatFollowedTheBackup`. Expected to fail: `ControllerKnownIssuesTest.rolloutThatNoSurvivingLogHasIsWatchedAfterTheRestore`.
 

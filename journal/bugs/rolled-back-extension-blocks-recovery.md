@@ -6,7 +6,7 @@
 
 **Cause.** The baseline judged a model by its latest rollout alone.
 
-**Fix.** It is still accepted for the cohorts whose last known-good model it was, and for the members of an interrupted rollout of it.
+**Fix.** It is still accepted for the cohorts whose cleared history has it, and for the members of an interrupted rollout of it.
 
 **Test.** `ClearedHistoriesTest.rollbackInOtherCohortsDoesNotBlockTheBaseline`.
 

@@ -38,7 +38,7 @@ final class ClearedHistories {
     /** A cohort without any history of its own may be one that a restore erased, and have copied any promotion. */
     static boolean mayHavePromotion(Lineage lineage, long rolloutId) {
         List<Lineage.Promotion> promotions = getLastKnownLineage(lineage).getPromotionsList();
-        return promotions.isEmpty()
+        return (promotions.isEmpty() && !lineage.getNeverAssigned())
                 || lineage.getCopiedAfterRestore()
                 || promotions.stream().anyMatch(promotion -> promotion.getRolloutId() == rolloutId);
     }

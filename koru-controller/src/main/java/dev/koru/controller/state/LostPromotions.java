@@ -1,5 +1,6 @@
 package dev.koru.controller.state;
 
+import dev.koru.controller.proto.LineageTable;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.DecisionRecord;
@@ -58,10 +59,11 @@ final class LostPromotions {
                 Lineages.findCohorts(state.getLineages(), lineage -> Lineages.isKnownGood(lineage, digest)),
                 Lineages.findCohorts(
                         transaction.getPreviousState().getLineages(), lineage -> lacksPromotion(lineage, digest)));
-        if (declared.isEmpty()) {
-            return;
+        if (transaction.hasFifthLevel()) {
+            declared.or(findResumedCohorts(transaction, digest));
+        } else {
+            addLostRollouts(transaction, digest, declared);
         }
-        addLostRollouts(transaction, digest, declared);
         groupByRollout(state, digest, declared).forEach((index, cohortIds) -> {
             RolloutRecord rollout = state.getRollouts(index);
             if (isInterrupted(state, rollout)) {
@@ -96,6 +98,33 @@ final class LostPromotions {
         }
         groups.values().removeIf(BitSet::isEmpty);
         return groups;
+    }
+
+    /** Returns whether a restore has ended {@code rollout} before its promotion. A baseline may have promoted it since. */
+    static boolean mayHaveLostPromotion(ControllerState.Builder state, RolloutRecord rollout) {
+        return isInterrupted(state, rollout)
+                && (rollout.getState() != RolloutRecord.State.PROMOTED || wasPromotedSinceRestore(state, rollout));
+    }
+
+    /** Forgets the lost rollouts that the start of {@code rollout} supersedes, which would otherwise count as the later ones. */
+    static void removeLostRollouts(ControllerState.Builder state, RolloutRecord rollout) {
+        List<RolloutRecord> remaining = Lists.removeMatches(
+                state.getLostRolloutsList(),
+                lost -> Rollouts.hasModel(lost, rollout.getModel().getDigest())
+                        && Rollouts.getMemberCohorts(lost).intersects(Rollouts.getTargetCohorts(rollout)));
+        state.clearLostRollouts().addAllLostRollouts(remaining);
+    }
+
+    /** Returns the cohorts to which the baseline has given a promotion that their cleared history lacked. */
+    private static BitSet findResumedCohorts(Transaction transaction, String digest) {
+        LineageTable previous = transaction.getPreviousState().getLineages();
+        LineageTable table = transaction.getState().getLineages();
+        return Cohorts.toSet(Lineages.findCohorts(previous, lineage -> lineage.getPromotionsCount() == 0).stream()
+                .filter(cohortId -> Lineages.findKnownGood(Lineages.getLineage(table, cohortId))
+                        .filter(promotion -> promotion.getDigest().equals(digest)
+                                && promotion.getRolloutId() != 0
+                                && !Lineages.getLineage(previous, cohortId).getClearedPromotionsList().contains(promotion))
+                        .isPresent()));
     }
 
     static boolean isInterrupted(ControllerStateOrBuilder state, RolloutRecord rollout) {
@@ -134,7 +163,7 @@ final class LostPromotions {
     }
 
     /** Adds each declared cohort's last lost rollout of the model. Below feature level 5, it adds only the last of those. */
-    private static void addLostRollouts(Transaction transaction, String digest, BitSet declared) {
+    static void addLostRollouts(Transaction transaction, String digest, BitSet declared) {
         List<RolloutRecord> lostRollouts = transaction.getState().getLostRolloutsList();
         Deque<RolloutRecord> selected = new ArrayDeque<>();
         BitSet unmatched = (BitSet) declared.clone();

@@ -137,9 +137,13 @@ final class ModelControl {
     private static void assignBaseline(Transaction transaction, String digest, IntPredicate cohortFilter) {
         ControllerState.Builder state = transaction.getState();
         ModelManifest manifest = Models.getUsableModel(state, digest);
-        Optional<RolloutRecord> latest = Rollouts.findLatest(state, digest);
         BitSet accepting = Lineages.findCohorts(state.getLineages(), lineage -> acceptsBaseline(lineage, digest));
         BitSet selected = Cohorts.toSet(accepting.stream().filter(cohortFilter));
+        if (transaction.hasFifthLevel()) {
+            LostPromotions.addLostRollouts(
+                    transaction, digest, Cohorts.subtract(selected, findLastHolders(state, digest)));
+        }
+        Optional<RolloutRecord> latest = Rollouts.findLatest(state, digest);
         if (latest.isPresent()
                 && latest.get().getState() != RolloutRecord.State.PROMOTED
                 && !LostPromotions.isInterrupted(state, latest.get())) {
@@ -164,6 +168,17 @@ final class ModelControl {
         state.setModels(modelIndex, state.getModels(modelIndex).toBuilder().setBaseline(true));
         LostPromotions.groupByRollout(state, digest, selected).forEach((index, cohortIds) -> {
             RolloutRecord rollout = state.getRollouts(index);
+            if (transaction.hasFifthLevel() && LostPromotions.mayHaveLostPromotion(state, rollout)) {
+                // The history can have the model already, if the rollout is a downgrade.
+                BitSet members = Cohorts.subtract(
+                        Cohorts.intersect(cohortIds, Rollouts.getMemberCohorts(rollout)), findLastHolders(state, digest));
+                Lineages.changeCohorts(
+                        state,
+                        members::get,
+                        lineage -> Lineages.promoteModel(ClearedHistories.getLastKnownLineage(lineage), digest, rollout.getId()));
+                selected.andNot(members);
+                cohortIds.andNot(members);
+            }
             if (rollout.getState() != RolloutRecord.State.PROMOTED) {
                 Lineages.changeCohorts(
                         state,
@@ -178,17 +193,20 @@ final class ModelControl {
         }
     }
 
-    /** Returns the cohorts that had {@code digest} as their known-good model before a restore, or may have got it in a lost promotion. */
+    /** Returns the cohorts whose history had {@code digest} before a restore, or may have got it in a lost promotion. */
     private static BitSet findFormerHolders(ControllerState.Builder state, String digest, BitSet cohortIds) {
-        BitSet holders = Lineages.findCohorts(
-                state.getLineages(),
-                lineage -> Lineages.isKnownGood(ClearedHistories.getLastKnownLineage(lineage), digest));
+        BitSet holders = Lineages.findCohorts(state.getLineages(), lineage -> Lineages.hasModel(ClearedHistories.getLastKnownLineage(lineage), digest));
         LostPromotions.groupByRollout(state, digest, cohortIds).forEach((index, members) -> {
             if (LostPromotions.isInterrupted(state, state.getRollouts(index))) {
                 holders.or(members);
             }
         });
         return holders;
+    }
+
+    private static BitSet findLastHolders(ControllerState.Builder state, String digest) {
+        return Lineages.findCohorts(
+                state.getLineages(), lineage -> Lineages.isKnownGood(ClearedHistories.getLastKnownLineage(lineage), digest));
     }
 
     private static boolean acceptsBaseline(Lineage lineage, String digest) {

@@ -36,6 +36,9 @@ final class RolloutControl {
             GateStepControl.saveRecords(rollout, command.getFirstStep());
             addToStage(rollout, command.getFirstStep().getAdvance().getAddedCohortIdsList());
         }
+        if (transaction.hasFifthLevel()) {
+            LostPromotions.removeLostRollouts(state, command.getRollout());
+        }
         state.addRollouts(rollout);
         transaction.saveDecision(
                 state.getRolloutsCount() - 1, rollout, DecisionRecord.Kind.START, Rollouts.getCanaryCohorts(rollout));

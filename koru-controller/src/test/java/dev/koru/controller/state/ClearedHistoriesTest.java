@@ -1,5 +1,6 @@
 package dev.koru.controller.state;
 
+import dev.koru.controller.proto.RolloutRecord;
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -93,6 +94,33 @@ class ClearedHistoriesTest {
 
         fixture.setBaseline("v2", 0, 1, 2, 3, 4, 5);
         assertThat(fixture.formatDesiredModels()).isEqualTo("v2 v2 v2 v2 v2 v2 - -");
+    }
+
+    @Test
+    void rollbackBeforeTheBaselineSparesACohortThatNeverHadAModel() {
+        fixture.addSite("c", "weld");
+        fixture.startRollout("second", "v2", false);
+        restoreBackup(fixture.getState());
+        fixture.addSite("d", "weld");
+
+        fixture.rollBack("second");
+
+        assertThat(fixture.getDesiredState(8).getRevokedDigestsList()).isEmpty();
+        assertThat(fixture.getDesiredState(9).getRevokedDigestsList()).containsExactly("v2");
+    }
+
+    @Test
+    void startSupersedesALostRolloutOfItsModel() {
+        fixture.startDrawnRollout("lost", "v2", false);
+        RolloutRecord lost = fixture.getRollout("lost").toBuilder().setId(99).build();
+        fixture.setState(new StateFixture().getState().toBuilder().addLostRollouts(lost).build());
+        fixture.startRollout("later", "v2", false);
+        restoreBackup(fixture.getState());
+        fixture.setBaseline("v2", 0);
+
+        fixture.rollBack("later");
+
+        assertThat(fixture.formatSlots(0)).isEqualTo("- v1 []");
     }
 
     @Test

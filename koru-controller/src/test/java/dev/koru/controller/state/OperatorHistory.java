@@ -66,6 +66,15 @@ final class OperatorHistory {
             state = Generations.createRecoveredState(state, Instant.EPOCH);
             desiredStates = listDesiredStates();
         }
+        applyRandomCommand();
+    }
+
+    ControllerState getState() {
+        return state;
+    }
+
+    /** Like {@link #applyRandomOperation}, without restores. */
+    void applyRandomCommand() {
         String model = "v" + Math.max(0, modelCount - 1 - random.nextInt(random.nextBoolean() ? 3 : modelCount));
         boolean confirmed = random.nextInt(4) == 0;
         switch (random.nextInt(reference.releases.isEmpty() ? 23 : 64)) {

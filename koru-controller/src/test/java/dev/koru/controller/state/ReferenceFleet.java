@@ -47,6 +47,7 @@ final class ReferenceFleet {
         List<Entry> cleared = new ArrayList<>();
 
         boolean copiedAfterRestore;
+        boolean neverAssigned;
 
         Set<String> revoked = new HashSet<>();
 
@@ -77,7 +78,7 @@ final class ReferenceFleet {
         }
 
         boolean mayHaveCopied(Release release) {
-            return listLastKnownEntries().isEmpty()
+            return (listLastKnownEntries().isEmpty() && !neverAssigned)
                     || copiedAfterRestore
                     || listLastKnownEntries().contains(new Entry(release.model, release));
         }
@@ -87,15 +88,17 @@ final class ReferenceFleet {
             history = new ArrayList<>(history.stream().limit(8).toList());
         }
 
-        void resumeHistory(String model, @Nullable Release interrupted) {
-            boolean known = listLastKnownModels().contains(model);
+        void resumeHistory(String model, @Nullable Release interrupted, boolean isMember) {
+            boolean isPromotion = interrupted != null && isMember && !getLastKnownGood().equals(model);
+            boolean known = !isPromotion && listLastKnownModels().contains(model);
             history = new ArrayList<>(listLastKnownEntries().stream()
                     .dropWhile(entry -> known && !entry.model.equals(model))
                     .toList());
             cleared = new ArrayList<>();
             copiedAfterRestore = false;
+            neverAssigned = false;
             if (!known) {
-                pushEntry(new Entry(model, history.isEmpty() ? null : interrupted));
+                pushEntry(new Entry(model, history.isEmpty() && !isPromotion ? null : interrupted));
             }
         }
 
@@ -179,6 +182,7 @@ final class ReferenceFleet {
     final List<Group> cohorts = new ArrayList<>();
     final List<Release> releases = new ArrayList<>();
     final Set<String> recalled = new HashSet<>();
+    private boolean restored;
     final Set<String> deleted = new HashSet<>();
 
     /** By robot id, the present cohort or the last one of a retired robot. */
@@ -411,6 +415,7 @@ final class ReferenceFleet {
     }
 
     void restoreBackup() {
+        restored = true;
         for (Release release : releases) {
             release.interrupted |= release.state.isActive() || release.state == RolloutState.PROMOTED;
             if (release.state.isActive()) {
@@ -455,7 +460,7 @@ final class ReferenceFleet {
                 .filter(latest -> latest.state != RolloutState.PROMOTED && !latest.interrupted)
                 .isPresent()) {
             accepting.removeIf(
-                    cohortId -> !cohorts.get(cohortId).getLastKnownGood().equals(model)
+                    cohortId -> !cohorts.get(cohortId).listLastKnownModels().contains(model)
                             && findInterrupted(model, cohortId).isEmpty());
         }
         return !accepting.isEmpty()
@@ -467,7 +472,8 @@ final class ReferenceFleet {
                                 findInterrupted(model, cohorts.indexOf(cohort))
                                         .or(() -> findLatest(model))
                                         .filter(release -> release.state != RolloutState.PROMOTED)
-                                        .orElse(null)));
+                                        .orElse(null),
+                                findInterrupted(model, cohorts.indexOf(cohort)).isPresent()));
     }
 
     private Optional<Release> findInterrupted(String model, int cohortId) {
@@ -539,6 +545,8 @@ final class ReferenceFleet {
                 .forEach(filled.history::add);
         filled.cleared.addAll(template.cleared);
         filled.copiedAfterRestore = copied.isPresent() ? template.history.isEmpty() : empty.copiedAfterRestore;
+        filled.neverAssigned = copied.isEmpty() && (empty.neverAssigned || !cohorts.contains(empty));
+        filled.copiedAfterRestore |= restored && !cohorts.contains(empty) && copied.isEmpty();
         filled.lastWithdrawn = template.lastWithdrawn;
         Stream.of(template.revoked, empty.revoked, recalled).forEach(filled.revoked::addAll);
         return filled;
