@@ -101,6 +101,16 @@ class InterruptedCommandsTest {
     }
 
     @Test
+    void repeatedRebuildKeepsTheArchiveDirectory() throws Exception {
+        NodeDirectoryLayout layout = original.getNodeLayout("first");
+        layout.writeConfig(layout.readConfig().withArchiveDirectory("/archive"));
+
+        checkRepetition(
+                directory -> ClusterRebuilder.open(directory, backupFile).rebuildCluster(List.of(FIRST)),
+                directory -> assertThat(directory.findArchiveDirectory("first")).contains("/archive"));
+    }
+
+    @Test
     void nodeAdditionCanBeRepeated() throws Exception {
         checkRepetition(
                 directory -> directory.addNode(SECOND), directory -> checkNodes(directory, List.of(FIRST, SECOND)));

@@ -1,5 +1,8 @@
 package dev.koru.server.backup;
 
+import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.Optional;
 import dev.koru.api.access.TokenSecrets;
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
@@ -26,6 +29,8 @@ import java.util.UUID;
 
 /** Creates the node directories of a whole cluster from a backup and the operator's cluster directory. Methods block. */
 public record ClusterRebuilder(ClusterDirectory directory, ClusterBackup backup) {
+    private static final String PREVIOUS_INFIX = "-before-";
+
     public static ClusterRebuilder open(ClusterDirectory directory, Path backupFile) throws IOException {
         return new ClusterRebuilder(
                 directory,
@@ -45,11 +50,11 @@ public record ClusterRebuilder(ClusterDirectory directory, ClusterBackup backup)
         }
         Map<String, String> archivesByNode = new HashMap<>();
         for (NodeSpec node : nodes) {
-            directory.findArchiveDirectory(node.name()).ifPresent(archive -> archivesByNode.put(node.name(), archive));
+            findArchiveDirectory(node.name()).ifPresent(archive -> archivesByNode.put(node.name(), archive));
         }
         LocalDisk root = LocalDisk.open(directory.root());
         String nodesName = nodesDirectory.getFileName().toString();
-        String previousName = nodesName + "-before-" + Instant.now().toEpochMilli();
+        String previousName = nodesName + PREVIOUS_INFIX + Instant.now().toEpochMilli();
         root.rename(nodesName, previousName);
         try {
             ControllerState state = Generations.replaceTopology(
@@ -137,5 +142,21 @@ public record ClusterRebuilder(ClusterDirectory directory, ClusterBackup backup)
                 IngestNode.format(disk, node.name(), topology, state.getStamp().getGeneration());
             }
         }
+    }
+
+    /** Reads the node's newest {@code node.yaml}. An interrupted rebuild has moved it already. */
+    private Optional<String> findArchiveDirectory(String nodeName) throws IOException {
+        String prefix = directory.getNodesDirectory().getFileName() + PREVIOUS_INFIX;
+        List<NodeDirectoryLayout> layouts = new ArrayList<>(List.of(directory.getNodeLayout(nodeName)));
+        LocalDisk.open(directory.root()).listNames().stream()
+                .filter(name -> name.startsWith(prefix))
+                .sorted(Comparator.reverseOrder())
+                .forEach(name -> layouts.add(new NodeDirectoryLayout(directory.root().resolve(name).resolve(nodeName))));
+        for (NodeDirectoryLayout layout : layouts) {
+            if (layout.hasConfig()) {
+                return Optional.ofNullable(layout.readConfig().archiveDirectory());
+            }
+        }
+        return Optional.empty();
     }
 }
