@@ -60,6 +60,16 @@ test("an unknown name shows no other rollout", async () => {
   assert.ok(await page.locator("#rollout").isHidden());
 });
 
+test("a rollback that omits cohorts says so", async () => {
+  await openPage("picker");
+  const status = await cluster.runCommand("rollout", "status", "picker");
+  await page.route("**/rollback", (route) =>
+    route.fulfill({ json: { ...status, omitted_cohorts: ["site-0/r1/pick"] } }),
+  );
+  await submitAction(page, "Roll back");
+  await page.getByText("1 cohort(s), such as site-0/r1/pick, keep the model").waitFor();
+});
+
 test("a slow pause does not close the dialog of a rollback", async () => {
   await openPage("picker");
   const release = await holdRequests("**/pause");

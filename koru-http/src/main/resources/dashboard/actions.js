@@ -198,6 +198,7 @@ function openDialog({ name: action, effect }, rolloutName, rollout) {
       if (status.id === newestStatus?.id) {
         renderActions(status);
       }
+      return describeOmissions(status);
     }, describeFailure);
     // By now the dialog can be closed, or belong to another action.
     if (!dialog.open || dialogTarget !== target) {
@@ -210,6 +211,16 @@ function openDialog({ name: action, effect }, rolloutName, rollout) {
     }
   };
   dialog.showModal();
+}
+
+/**
+ * Returns the empty string unless a rollback has left the model in some of its cohorts.
+ * @param {RolloutStatus} status
+ */
+function describeOmissions({ omitted_cohorts: names = [] }) {
+  return names.length === 0
+    ? ""
+    : `Saved, but ${names.length} cohort(s), such as ${names[0]}, keep the model: they have no fallback, or another decision assigns it.`;
 }
 
 /** @param {unknown} error */
