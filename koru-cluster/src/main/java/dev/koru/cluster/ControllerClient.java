@@ -170,6 +170,7 @@ public final class ControllerClient {
                         .ifPresent(id -> heartbeat.setClockId(id).setClockMillis(eventLoop.getTimeMillis()));
                 connection.send(ControllerRequest.newBuilder()
                         .setHeartbeat(heartbeat
+                                .clearUnlistedRobots()
                                 .mergeFrom(listener.createHeartbeat())
                                 .setViewStamp(view.stamp())
                                 .setLeaderReachable(

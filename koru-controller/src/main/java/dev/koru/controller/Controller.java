@@ -198,7 +198,7 @@ public final class Controller {
                                 new UploadArea(environment.getDisk(), modelStore),
                                 modelCopies,
                                 tracker),
-                        new RolloutService(requests, gateRunner, partitions, tracker, options.maxHeapBytes()),
+                        new RolloutService(requests, gateRunner, partitions, tracker, observer, options.maxHeapBytes()),
                         new ReportService(requests, partitions, observer, options.maxHeapBytes()),
                         new MetricService(requests, partitions),
                         new RobotService(requests, partitions, tracker),

@@ -154,7 +154,9 @@ public final class Gateway {
 
         @Override
         public NodeHeartbeat createHeartbeat() {
-            return NodeHeartbeat.newBuilder()
+            return services.sessions()
+                    .getUnlistedRobots()
+                    .describeRobots(NodeHeartbeat.newBuilder(), keeper.getView(), controlLoop.getTimeMillis())
                     .setConnectedRobotCount(services.sessions().getActiveCount())
                     .build();
         }

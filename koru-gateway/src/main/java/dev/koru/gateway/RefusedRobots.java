@@ -1,9 +1,11 @@
 package dev.koru.gateway;
 
 import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.StableIds;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
+import dev.koru.protocol.wire.Hello;
 import dev.koru.protocol.wire.Stamp;
 import java.util.List;
 import java.util.Optional;
@@ -11,15 +13,25 @@ import java.util.OptionalInt;
 import java.util.stream.Stream;
 
 /**
- * A retired or revoked robot can still be running, so its rejection follows a directive with its last cohort's
+ * A robot that is retired, revoked or missing after a restore can still be running, so its rejection follows a directive with its last cohort's
  * revocations. That directive names no model to enter or download, and agents of every release obey it.
  */
 final class RefusedRobots {
     private RefusedRobots() {}
 
-    /** Returns empty if a robot at {@code highestStamp} has the revocations already, or would reject this view's stamp. */
-    static Optional<Directive> findDirective(FleetView view, String robotName, Stamp highestStamp) {
+    /** Returns empty if the sender of {@code hello} has the revocations already, or would reject this view's stamp. */
+    static Optional<Directive> findDirective(FleetView view, String robotName, Hello hello) {
+        Stamp highestStamp = hello.getHighestStamp();
         OptionalInt cohortId = view.findLastCohortId(robotName);
+        if (cohortId.isEmpty() && hello.hasPromotion() && view.getGeneration() > 1) {
+            cohortId =
+                    StableIds.findCohortIds(
+                                    view.getClusterView().fleet(),
+                                    List.of(hello.getPromotion().getStableCohortId()))
+                            .stream()
+                            .mapToInt(Integer::intValue)
+                            .findFirst();
+        }
         if (cohortId.isEmpty() || view.isOlderThan(highestStamp)) {
             return Optional.empty();
         }

@@ -84,6 +84,19 @@ final class RobotConnection implements ConnectionListener<RobotMessage> {
         FleetView.Placement placement =
                 shard.getView().findRobot(connection.getPeerName()).orElse(null);
         if (placement == null) {
+            if (shard.getView().getGeneration() > 1
+                    && !shard.getView().isRevoked(connection.getPeerName())
+                    && shard.getView()
+                            .findLastCohortId(connection.getPeerName())
+                            .isEmpty()) {
+                shard.getServices()
+                        .sessions()
+                        .getUnlistedRobots()
+                        .recordRejection(
+                                connection.getPeerName(),
+                                message.getHello().getPromotion().getDigest(),
+                                nowMillis);
+            }
             sendRevocations(message.getHello());
             throw new IllegalArgumentException(describeRefusal());
         }
@@ -93,7 +106,7 @@ final class RobotConnection implements ConnectionListener<RobotMessage> {
     }
 
     private void sendRevocations(Hello hello) {
-        RefusedRobots.findDirective(shard.getView(), connection.getPeerName(), hello.getHighestStamp())
+        RefusedRobots.findDirective(shard.getView(), connection.getPeerName(), hello)
                 .ifPresent(directive -> connection.send(GatewayMessage.newBuilder()
                         .setDirectiveUpdate(DirectiveUpdate.newBuilder()
                                 .setDirective(directive)

@@ -11,6 +11,11 @@ final class SessionRegistry {
     private final Map<String, RobotSession> sessionsByRobotName = new ConcurrentHashMap<>();
     private final AtomicInteger activeCount = new AtomicInteger();
     private final AtomicInteger standbyCount = new AtomicInteger();
+    private final UnlistedRobotTracker unlistedRobots = new UnlistedRobotTracker();
+
+    UnlistedRobotTracker getUnlistedRobots() {
+        return unlistedRobots;
+    }
 
     /** Returns the robot's previous session, if any. */
     @Nullable

@@ -17,6 +17,7 @@ import dev.koru.protocol.wire.PartitionStatus;
 import dev.koru.protocol.wire.ReplicaStatus;
 import dev.koru.protocol.wire.Topology;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +52,7 @@ record ClusterDescriber(
         }
         addArchiveWarnings(warnings);
         addBaselineWarning(warnings);
+        addUnlistedRobotWarning(warnings);
         missingCopies
                 .modelNamesByNode()
                 .forEach((nodeName, names) -> warnings.add(
@@ -331,6 +333,17 @@ record ClusterDescriber(
                                     + " If its data is lost, stop one of the partition's nodes and run on it: koru cluster recover --partitions %1$d")
                             .formatted(partitionId, recoveredGeneration));
         }
+    }
+
+    private void addUnlistedRobotWarning(List<String> warnings) {
+        local.heartbeats().values().stream()
+                .filter(NodeHeartbeat::hasUnlistedRobots)
+                .map(NodeHeartbeat::getUnlistedRobots)
+                .max(Comparator.comparingInt(NodeHeartbeat.UnlistedRobots::getRobotCount))
+                .ifPresent(robots -> warnings.add(
+                        ("At least %d robots with a certificate, such as %s, are rejected because the restored inventory lacks them."
+                                        + " They send no reports, and can miss rollbacks. To add them again, run: koru fleet import FILE")
+                                .formatted(robots.getRobotCount(), robots.getExampleName())));
     }
 
     private void addBaselineWarning(List<String> warnings) {

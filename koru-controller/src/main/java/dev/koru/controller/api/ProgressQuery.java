@@ -5,6 +5,7 @@ import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.controller.service.LocalObservation;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.DesiredStates;
 import dev.koru.controller.state.Lineages;
@@ -32,8 +33,17 @@ final class ProgressQuery {
     private final BitSet reachedCohorts;
     private final BitSet candidateCohorts;
     private final RolloutRecord rollout;
+    /** A lower bound of the robots that a restore has dropped from the inventory, and that still have the rolled-back model. */
+    private final int unlistedCount;
 
-    ProgressQuery(PartitionCaller partitions, ControllerState state, RolloutRecord rollout) {
+    ProgressQuery(PartitionCaller partitions, ControllerState state, RolloutRecord rollout, LocalObservation local) {
+        unlistedCount = local.heartbeats().values().stream()
+                .filter(heartbeat -> rollout.getState() == RolloutRecord.State.ROLLED_BACK)
+                .mapToInt(heartbeat -> heartbeat
+                        .getUnlistedRobots()
+                        .getCountsByDigestOrDefault(rollout.getModel().getDigest(), 0))
+                .max()
+                .orElse(0);
         this.state = state;
         reader = new RobotStatusReader(partitions, state, DesiredStates.buildAssignments(state));
         this.rollout = rollout;
@@ -78,7 +88,7 @@ final class ProgressQuery {
                                 desired.join().getMatchCount()
                                         + undesired.join().getMatchCount(),
                                 unreachable.join().getMatchCount(),
-                                reverts.unreverted().count(),
+                                reverts.unreverted().count() + unlistedCount,
                                 Math.min(
                                         reverts.expiredLeaseCount(),
                                         reverts.unreverted().count()),

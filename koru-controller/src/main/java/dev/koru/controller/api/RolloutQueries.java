@@ -13,11 +13,14 @@ import dev.koru.controller.gate.PartitionTracker;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.controller.service.LocalObservation;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredDocuments;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** The read-only rollout operations. */
 final class RolloutQueries {
@@ -25,10 +28,16 @@ final class RolloutQueries {
     private final GateRunner gateRunner;
     private final PartitionCaller partitions;
     private final PartitionTracker tracker;
+    private final Supplier<LocalObservation> observer;
     private final QueryCache<RolloutProgress> progressCache;
 
     RolloutQueries(
-            RequestExecutor requests, GateRunner gateRunner, PartitionCaller partitions, PartitionTracker tracker) {
+            RequestExecutor requests,
+            GateRunner gateRunner,
+            PartitionCaller partitions,
+            PartitionTracker tracker,
+            Supplier<LocalObservation> observer) {
+        this.observer = observer;
         this.requests = requests;
         this.gateRunner = gateRunner;
         this.partitions = partitions;
@@ -63,9 +72,9 @@ final class RolloutQueries {
             RolloutRecord record = Rollouts.getRollout(state, rollout);
             return progressCache.getResult(
                     List.of(record.getId(), state.getStamp()),
-                    () -> requests.callOnReplica(tracker::listObservedModels)
-                            .thenCompose(
-                                    observed -> new ProgressQuery(partitions, state, record).fetchProgress(observed)));
+                    () -> requests.callOnReplica(() -> Map.entry(observer.get(), tracker.listObservedModels()))
+                            .thenCompose(local -> new ProgressQuery(partitions, state, record, local.getKey())
+                                    .fetchProgress(local.getValue())));
         });
     }
 

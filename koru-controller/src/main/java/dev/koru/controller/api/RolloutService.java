@@ -18,8 +18,10 @@ import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.controller.gate.GateRunner;
 import dev.koru.controller.gate.PartitionTracker;
 import dev.koru.controller.peer.PartitionCaller;
+import dev.koru.controller.service.LocalObservation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Implements the rollout operations by delegation to one class per kind of operation. */
 public final class RolloutService implements RolloutApi {
@@ -33,8 +35,9 @@ public final class RolloutService implements RolloutApi {
             GateRunner gateRunner,
             PartitionCaller partitions,
             PartitionTracker tracker,
+            Supplier<LocalObservation> observer,
             long maxHeapBytes) {
-        queries = new RolloutQueries(requests, gateRunner, partitions, tracker);
+        queries = new RolloutQueries(requests, gateRunner, partitions, tracker, observer);
         starter = new RolloutStarter(requests, queries, gateRunner, partitions, new RolloutHeapLimit(maxHeapBytes));
         commands = new RolloutCommands(requests, queries, gateRunner);
         reverts = new RevertService(requests, queries);

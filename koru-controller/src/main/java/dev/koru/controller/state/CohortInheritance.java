@@ -91,7 +91,10 @@ final class CohortInheritance {
             Lineage lineage = hasFifthLevel
                             && !existed
                             && supported.getPromotionsCount() + supported.getClearedPromotionsCount() == 0
-                    ? supported.toBuilder().setNeverAssigned(true).setCopiedAfterRestore(state.getStamp().getGeneration() > 1).build()
+                    ? supported.toBuilder()
+                            .setNeverAssigned(true)
+                            .setCopiedAfterRestore(state.getStamp().getGeneration() > 1)
+                            .build()
                     : supported;
             int index =
                     lineages.getLineagesCount() + addedIndexes.computeIfAbsent(lineage, absent -> addedIndexes.size());

@@ -1,10 +1,10 @@
 package dev.koru.controller.state;
 
-import dev.koru.controller.proto.LineageTable;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.Lineage;
+import dev.koru.controller.proto.LineageTable;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.protocol.FeatureLevels;
 import java.util.ArrayDeque;
@@ -123,7 +123,9 @@ final class LostPromotions {
                 .filter(cohortId -> Lineages.findKnownGood(Lineages.getLineage(table, cohortId))
                         .filter(promotion -> promotion.getDigest().equals(digest)
                                 && promotion.getRolloutId() != 0
-                                && !Lineages.getLineage(previous, cohortId).getClearedPromotionsList().contains(promotion))
+                                && !Lineages.getLineage(previous, cohortId)
+                                        .getClearedPromotionsList()
+                                        .contains(promotion))
                         .isPresent()));
     }
 

@@ -171,11 +171,13 @@ final class ModelControl {
             if (transaction.hasFifthLevel() && LostPromotions.mayHaveLostPromotion(state, rollout)) {
                 // The history can have the model already, if the rollout is a downgrade.
                 BitSet members = Cohorts.subtract(
-                        Cohorts.intersect(cohortIds, Rollouts.getMemberCohorts(rollout)), findLastHolders(state, digest));
+                        Cohorts.intersect(cohortIds, Rollouts.getMemberCohorts(rollout)),
+                        findLastHolders(state, digest));
                 Lineages.changeCohorts(
                         state,
                         members::get,
-                        lineage -> Lineages.promoteModel(ClearedHistories.getLastKnownLineage(lineage), digest, rollout.getId()));
+                        lineage -> Lineages.promoteModel(
+                                ClearedHistories.getLastKnownLineage(lineage), digest, rollout.getId()));
                 selected.andNot(members);
                 cohortIds.andNot(members);
             }
@@ -195,7 +197,9 @@ final class ModelControl {
 
     /** Returns the cohorts whose history had {@code digest} before a restore, or may have got it in a lost promotion. */
     private static BitSet findFormerHolders(ControllerState.Builder state, String digest, BitSet cohortIds) {
-        BitSet holders = Lineages.findCohorts(state.getLineages(), lineage -> Lineages.hasModel(ClearedHistories.getLastKnownLineage(lineage), digest));
+        BitSet holders = Lineages.findCohorts(
+                state.getLineages(),
+                lineage -> Lineages.hasModel(ClearedHistories.getLastKnownLineage(lineage), digest));
         LostPromotions.groupByRollout(state, digest, cohortIds).forEach((index, members) -> {
             if (LostPromotions.isInterrupted(state, state.getRollouts(index))) {
                 holders.or(members);
@@ -206,7 +210,8 @@ final class ModelControl {
 
     private static BitSet findLastHolders(ControllerState.Builder state, String digest) {
         return Lineages.findCohorts(
-                state.getLineages(), lineage -> Lineages.isKnownGood(ClearedHistories.getLastKnownLineage(lineage), digest));
+                state.getLineages(),
+                lineage -> Lineages.isKnownGood(ClearedHistories.getLastKnownLineage(lineage), digest));
     }
 
     private static boolean acceptsBaseline(Lineage lineage, String digest) {

@@ -1,6 +1,5 @@
 package dev.koru.controller.state;
 
-import dev.koru.controller.proto.RolloutRecord;
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import dev.koru.api.ErrorCode;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RollBack;
+import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.protocol.wire.RevertOrder;
 import java.time.Instant;
 import java.util.List;
@@ -113,7 +113,8 @@ class ClearedHistoriesTest {
     void startSupersedesALostRolloutOfItsModel() {
         fixture.startDrawnRollout("lost", "v2", false);
         RolloutRecord lost = fixture.getRollout("lost").toBuilder().setId(99).build();
-        fixture.setState(new StateFixture().getState().toBuilder().addLostRollouts(lost).build());
+        fixture.setState(
+                new StateFixture().getState().toBuilder().addLostRollouts(lost).build());
         fixture.startRollout("later", "v2", false);
         restoreBackup(fixture.getState());
         fixture.setBaseline("v2", 0);

@@ -89,7 +89,8 @@ final class ReferenceFleet {
         }
 
         void resumeHistory(String model, @Nullable Release interrupted, boolean isMember) {
-            boolean isPromotion = interrupted != null && isMember && !getLastKnownGood().equals(model);
+            boolean isPromotion =
+                    interrupted != null && isMember && !getLastKnownGood().equals(model);
             boolean known = !isPromotion && listLastKnownModels().contains(model);
             history = new ArrayList<>(listLastKnownEntries().stream()
                     .dropWhile(entry -> known && !entry.model.equals(model))

@@ -46,15 +46,18 @@ class RestoreHistoryTest {
             lost = continueHistory(history, 10 + (int) (seed % 50), 3);
             SurvivingState survivor = new SurvivingState(lost);
             state = survivor.recoverRevocations(
-                    Generations.createRecoveredState(survivor.updateBackup(backup, "node"), Instant.EPOCH), Instant.EPOCH);
+                    Generations.createRecoveredState(survivor.updateBackup(backup, "node"), Instant.EPOCH),
+                    Instant.EPOCH);
         }
 
         List<String> listViolations() {
             lost.getModelsList().stream()
                     .map(ModelRecord::getManifest)
-                    .forEach(manifest -> state = apply(command -> command.setRegisterModel(RegisterModel.newBuilder().setManifest(manifest))));
+                    .forEach(manifest -> state = apply(command ->
+                            command.setRegisterModel(RegisterModel.newBuilder().setManifest(manifest))));
             BitSet cohortIds = Cohorts.intersect(
-                    Cohorts.intersect(Cohorts.findOccupied(backup.getInventory()), Cohorts.findOccupied(lost.getInventory())),
+                    Cohorts.intersect(
+                            Cohorts.findOccupied(backup.getInventory()), Cohorts.findOccupied(lost.getInventory())),
                     Lineages.findCohorts(lost.getLineages(), lineage -> lineage.getPromotionsCount() > 0));
             cohortIds.stream().filter(this::declareBaseline).boxed().toList().forEach(cohortId -> {
                 checkRevocations(cohortId);
@@ -70,12 +73,14 @@ class RestoreHistoryTest {
             if (saved.getRevokedDigestsList().contains(digest)
                     || (!Lineages.hasModel(saved, digest)
                             && Rollouts.findLatest(backup, digest)
-                                    .filter(latest -> !Rollouts.isActive(latest) && latest.getState() != RolloutRecord.State.PROMOTED)
+                                    .filter(latest -> !Rollouts.isActive(latest)
+                                            && latest.getState() != RolloutRecord.State.PROMOTED)
                                     .isPresent())) {
                 return false;
             }
             try {
-                state = apply(command -> command.setSetBaseline(SetBaseline.newBuilder().setDigest(digest).addCohortIds(cohortId)));
+                state = apply(command -> command.setSetBaseline(
+                        SetBaseline.newBuilder().setDigest(digest).addCohortIds(cohortId)));
                 return true;
             } catch (ApiException refusal) {
                 violations.add("cohort " + cohortId + " cannot declare " + digest + ": " + refusal.getMessage());
@@ -100,27 +105,37 @@ class RestoreHistoryTest {
             boolean hasFallback = getLineage(backup, cohortId).getPromotionsList().stream()
                     .takeWhile(promotion -> promotion.getRolloutId() != rolloutId)
                     .map(Lineage.Promotion::getDigest)
-                    .filter(earlier -> !revoked.contains(earlier) && !getLineage(backup, cohortId).getRevokedDigestsList().contains(earlier))
+                    .filter(earlier -> !revoked.contains(earlier)
+                            && !getLineage(backup, cohortId)
+                                    .getRevokedDigestsList()
+                                    .contains(earlier))
                     .reduce((earlier, later) -> later)
                     .filter(last -> !last.equals(digest))
                     .isPresent();
             for (RolloutRecord rollout : state.getRolloutsList()) {
-                if (hasFallback && rollout.getId() == rolloutId && Rollouts.getMemberCohorts(rollout).get(cohortId)) {
+                if (hasFallback
+                        && rollout.getId() == rolloutId
+                        && Rollouts.getMemberCohorts(rollout).get(cohortId)) {
                     String next = getKnownGoodDigest(
-                            apply(command -> command.setRollBack(RollBack.newBuilder().setRollout(rollout.getName()))), cohortId);
+                            apply(command ->
+                                    command.setRollBack(RollBack.newBuilder().setRollout(rollout.getName()))),
+                            cohortId);
                     if (next.isEmpty() || next.equals(digest)) {
-                        violations.add("the rollback of " + rollout.getName() + " leaves cohort " + cohortId + " on '" + next + "'");
+                        violations.add("the rollback of " + rollout.getName() + " leaves cohort " + cohortId + " on '"
+                                + next + "'");
                     }
                 }
             }
         }
 
         private List<String> listRevokedDigests(int cohortId) {
-            return DesiredStates.getState(DesiredStates.buildAssignments(lost), cohortId).getRevokedDigestsList();
+            return DesiredStates.getState(DesiredStates.buildAssignments(lost), cohortId)
+                    .getRevokedDigestsList();
         }
 
         private ControllerState apply(UnaryOperator<Command.Builder> body) {
-            return Commands.applyCommand(state, body.apply(Commands.createCommand("admin")).build());
+            return Commands.applyCommand(
+                    state, body.apply(Commands.createCommand("admin")).build());
         }
 
         /** Returns the state after further commands, at log index {@code index} and with a gate plan for each monitored rollout. */
@@ -139,7 +154,9 @@ class RestoreHistoryTest {
         }
 
         private static String getKnownGoodDigest(ControllerState state, int cohortId) {
-            return Lineages.findKnownGood(getLineage(state, cohortId)).map(Lineage.Promotion::getDigest).orElse("");
+            return Lineages.findKnownGood(getLineage(state, cohortId))
+                    .map(Lineage.Promotion::getDigest)
+                    .orElse("");
         }
     }
 }

@@ -1,8 +1,5 @@
 package dev.koru.server.backup;
 
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.util.Optional;
 import dev.koru.api.access.TokenSecrets;
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
@@ -22,9 +19,12 @@ import dev.koru.server.config.NodeDirectoryLayout;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 
 /** Creates the node directories of a whole cluster from a backup and the operator's cluster directory. Methods block. */
@@ -151,7 +151,8 @@ public record ClusterRebuilder(ClusterDirectory directory, ClusterBackup backup)
         LocalDisk.open(directory.root()).listNames().stream()
                 .filter(name -> name.startsWith(prefix))
                 .sorted(Comparator.reverseOrder())
-                .forEach(name -> layouts.add(new NodeDirectoryLayout(directory.root().resolve(name).resolve(nodeName))));
+                .forEach(name -> layouts.add(
+                        new NodeDirectoryLayout(directory.root().resolve(name).resolve(nodeName))));
         for (NodeDirectoryLayout layout : layouts) {
             if (layout.hasConfig()) {
                 return Optional.ofNullable(layout.readConfig().archiveDirectory());

@@ -8,6 +8,7 @@ import dev.koru.api.cluster.RepairRequest;
 import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
+import dev.koru.api.fleet.RobotRetirement;
 import dev.koru.api.fleet.Selector;
 import dev.koru.api.metric.MetricKind;
 import dev.koru.api.metric.MetricSpec;
@@ -30,6 +31,7 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Generations;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.ingest.IngestNode;
+import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Disk;
 import dev.koru.security.Signatures;
@@ -105,6 +107,32 @@ class RestoreTest {
         runSeconds(60);
 
         assertThat(fleet.robots()).allMatch(robot -> robot.isRunning(model.getDigest()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void robotThatTheBackupLacksIsReportedAndObeysARollback(boolean isCohortLost) throws IOException {
+        VirtualModel model = promoteModel();
+        ControllerState.Builder backup = StateCodec.readState(new ByteArrayInputStream(createBackup())).toBuilder();
+        FleetTable.Builder table = backup.getInventoryBuilder().getTableBuilder();
+        VirtualRobot unlisted = fleet.robots().get(0);
+        String name = unlisted.getMachine().getName();
+        int robotId = table.getRobotNamesList().indexOf(name);
+        table.setRobotNames(robotId, "other-robot");
+        if (isCohortLost) {
+            table.getCohortsBuilder(table.getRobotCohortIds(robotId)).setStableId(12_345);
+        }
+        restoreBackup(StateCodec.encodeState(backup.build()), false);
+        client.mutate(
+                (api, context) -> api.fleet().retireRobots(context, new RobotRetirement(List.of("other-robot"), null)));
+        assertThat(client.call(api -> api.cluster().getStatus()).warnings())
+                .anyMatch(warning -> warning.contains("such as " + name) && warning.endsWith("koru fleet import FILE"));
+
+        rollBack(model);
+        runSeconds(60);
+
+        assertThat(unlisted.isRunning(model.getDigest())).isEqualTo(isCohortLost);
+        assertThat(readProgress(model).unrevertedCount()).isEqualTo(isCohortLost ? 1 : 0);
     }
 
     @Test
