@@ -73,6 +73,7 @@ final class CohortInheritance {
         LineageTable.Builder changed = lineages.toBuilder();
         Map<Lineage, Integer> addedIndexes = new LinkedHashMap<>();
         Map<Map.Entry<Lineage, String>, Lineage> supportedLineages = new HashMap<>();
+        Map<Lineage, Lineage> portableTemplates = new HashMap<>();
         Lineage initial = createInitialLineage();
         cohortIds.stream().forEach(cohortId -> {
             boolean existed = cohortId < lineages.getCohortLineageIndexesCount();
@@ -80,6 +81,7 @@ final class CohortInheritance {
                     ? Lineages.getLineage(lineages, cohortId)
                     : LostCohorts.applyDeferredRevocations(state, cohortId, initial);
             Lineage inherited = findTemplate(cohortId)
+                    .map(template -> portableTemplates.computeIfAbsent(template, this::removeLocalRevocations))
                     .map(template -> template.toBuilder()
                             .setCopiedAfterRestore(template.getPromotionsCount() == 0)
                             .build())
@@ -184,6 +186,32 @@ final class CohortInheritance {
                 .flatMap(byLineage -> byLineage.entrySet().stream())
                 .max(Map.Entry.comparingByValue())
                 .map(entry -> Lineages.getLineage(lineages, entry.getKey()));
+    }
+
+    /** A cleared history can lack a promotion that only some cohorts have rolled back, and that the new cohort's robots run. */
+    private Lineage removeLocalRevocations(Lineage template) {
+        if (template.getPromotionsCount() > 0) {
+            return template;
+        }
+        return template.toBuilder()
+                .clearRevokedDigests()
+                .addAllRevokedDigests(Lists.removeMatches(
+                        template.getRevokedDigestsList(),
+                        digest -> template.getClearedPromotionsList().stream()
+                                        .noneMatch(promotion ->
+                                                promotion.getDigest().equals(digest))
+                                && mayRunElsewhere(digest)))
+                .build();
+    }
+
+    /** Returns whether the backup lacks every rollout of {@code digest}, and some cohort has not revoked it. */
+    private boolean mayRunElsewhere(String digest) {
+        return state.getRolloutsList().stream()
+                        .noneMatch(rollout -> rollout.getModel().getDigest().equals(digest))
+                && Cohorts.findOccupied(previous).stream()
+                        .anyMatch(cohortId -> !Lineages.getLineage(lineages, cohortId)
+                                .getRevokedDigestsList()
+                                .contains(digest));
     }
 
     /** A cohort for whose hardware the known-good release has no files keeps its installed model. */

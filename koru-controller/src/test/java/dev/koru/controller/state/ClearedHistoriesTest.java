@@ -52,6 +52,21 @@ class ClearedHistoriesTest {
         assertThat(fixture.formatSlots(8)).isEqualTo("- v1 []");
     }
 
+    /** The restore clears v1 everywhere, so the history does not show that only one cohort has left v2. */
+    @Test
+    void cohortThatIsImportedBeforeTheBaselineCopiesNoRollbackOfAnotherCohort() {
+        ControllerState backup = fixture.getState();
+        fixture.promoteModel("second", "v2");
+        RevertOrder order = createOrder("second", 0);
+        restoreBackup(backup);
+        saveOrder(order);
+
+        fixture.addSite("c", "pick");
+
+        assertThat(fixture.getDesiredState(0).getRevokedDigestsList()).containsExactly("v2");
+        assertThat(fixture.getDesiredState(8).getRevokedDigestsList()).isEmpty();
+    }
+
     @Test
     void baselineGivesEachCohortThePromotionOfItsOwnRollout() {
         fixture.startRollout("first", "v2", false, List.of(List.of(0), List.of(1)));
