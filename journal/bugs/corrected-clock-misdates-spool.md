@@ -9,3 +9,6 @@
 **Fix.** A step of the wall clock by over 2 s causes a compaction, which dates all blocks by the new time.
 
 **Test.** `SpoolClockTest.correctionOfTheWallClockRedatesTheSavedReports`.
+
+**Regression.** `AgentFaultTest` then found a power loss inside such a compaction. The spool's index still listed the acknowledged blocks that the compaction had dropped, so the next agent
+sent a gap for them, which the cluster ignores. Any compaction had that window. It now first reduces the index to the ranges that remain, for one more write.

@@ -58,6 +58,7 @@ final class SpoolFile implements RecordWriter.Target<SpoolRecord> {
                 .collect(Collectors.groupingBy(SpoolBlock::bootId));
         List<SpoolBlock> ranges = new ArrayList<>();
         indexFile.streamRecords(payload -> ranges.add(parseBlock(payload, endTimes)));
+        indexedRanges = List.copyOf(ranges);
         if (ranges.isEmpty() && damage.skippedBytes() + droppedBytes.get() > 0) {
             // The first release wrote no index. Any report before the last one of a boot may be lost.
             blocksByBoot.values().stream()
@@ -82,8 +83,12 @@ final class SpoolFile implements RecordWriter.Target<SpoolRecord> {
 
     @Override
     public void replaceRecords(List<? extends SpoolRecord> records) throws IOException {
-        recordFile.replaceRecords(records);
         List<SpoolBlock> ranges = extendRanges(List.of(), records);
+        if (!indexedRanges.isEmpty()) {
+            // A crash before the last write must not leave the index with ranges that the compaction has dropped.
+            indexFile.replaceRecords(toRecords(intersectRanges(ranges, indexedRanges)));
+        }
+        recordFile.replaceRecords(records);
         indexFile.replaceRecords(toRecords(ranges));
         indexedRanges = ranges;
     }
@@ -122,6 +127,20 @@ final class SpoolFile implements RecordWriter.Target<SpoolRecord> {
                 result.set(lastIndex, result.get(lastIndex).merge(range));
             } else {
                 result.add(range);
+            }
+        }
+        return result;
+    }
+
+    private static List<SpoolBlock> intersectRanges(List<SpoolBlock> ranges, List<SpoolBlock> otherRanges) {
+        List<SpoolBlock> result = new ArrayList<>();
+        for (SpoolBlock range : ranges) {
+            for (SpoolBlock other : otherRanges) {
+                long startSequence = Math.max(range.firstSequence(), other.firstSequence());
+                long endSequence = Math.min(range.getEndSequence(), other.getEndSequence());
+                if (range.bootId() == other.bootId() && startSequence < endSequence) {
+                    result.add(range.createGap(startSequence, endSequence, range.endMillis()));
+                }
             }
         }
         return result;
