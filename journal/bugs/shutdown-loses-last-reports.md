@@ -12,3 +12,6 @@ connections. An agent that was only frozen deletes the gap file once it has save
 **Test.** `test_close_leaves_a_gap_for_what_an_exiting_agent_did_not_save`, its C version, and `AgentDaemonTest.closesItsConnectionsWhenItStops` and `deletesTheGapFileOfAClientWhoseReportsItHasSaved`.
 
 **Cost.** A close waits for one fsync. An agent of an earlier release does not delete the file, so its gap is too large after a freeze.
+
+**Regression.** An agent that resumed with its second scan of the gap files due read the file before the waiting reports, and counted 563 of 700 also as a gap. That scan
+now takes only the files that still exist 10 s later (`GapFilesTest`).

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -43,25 +44,27 @@ public final class GapFiles {
 
     /** Call it once the control socket listens. */
     public void start() {
-        scanDirectory();
-        eventLoop.schedule(SECOND_SCAN_DELAY, this::scanDirectory);
+        scanDirectory(files -> files.forEach(this::submitGap));
+        eventLoop.schedule(SECOND_SCAN_DELAY, () -> scanDirectory(this::submitRemainingGaps));
     }
 
     /** Call it once every report and gap of the client is durable, which it may have timed out waiting for. */
     void deleteFiles(String clientId) {
-        BlockingCall.submit(
-                worker,
-                eventLoop,
-                this::listFiles,
-                files -> files.stream()
-                        .filter(file -> String.valueOf(file.getFileName()).startsWith(clientId))
-                        .forEach(this::deleteFile),
-                this::logFailure);
+        scanDirectory(files -> files.stream()
+                .filter(file -> String.valueOf(file.getFileName()).startsWith(clientId))
+                .forEach(this::deleteFile));
     }
 
-    private void scanDirectory() {
-        BlockingCall.submit(
-                worker, eventLoop, this::listFiles, files -> files.forEach(this::submitGap), this::logFailure);
+    /** After a freeze, the reports of a file may still wait in the socket. The file is deleted once they are saved. */
+    private void submitRemainingGaps(List<Path> listedFiles) {
+        eventLoop.schedule(
+                SECOND_SCAN_DELAY,
+                () -> scanDirectory(
+                        files -> files.stream().filter(listedFiles::contains).forEach(this::submitGap)));
+    }
+
+    private void scanDirectory(Consumer<List<Path>> onListed) {
+        BlockingCall.submit(worker, eventLoop, this::listFiles, onListed, this::logFailure);
     }
 
     private List<Path> listFiles() throws IOException {
