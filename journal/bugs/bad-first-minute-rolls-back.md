@@ -6,6 +6,6 @@
 
 **Cause.** The gate must revert wide, gross harm within 30 s. Until the minute ends, such a model sends the same reports as one that stays bad.
 
-**Why it remains.** A probe before the rollback [tells them apart for one canary](shock-in-an-early-canary.md). That was not tried for a whole stage. A release avoids the rollback by declaring `warm_up_seconds`.
+**Why it remains.** A probe before the rollback [tells them apart for one canary](shock-in-an-early-canary.md), unless it floods: that would [expose its robots to a lasting flood again](reversal-repeats-flood.md). It was not tried for a whole stage. A release avoids the rollback by declaring `warm_up_seconds`.
 
-**Test.** `GateKnownIssuesTest.undeclaredBadFirstMinuteRollsBackAtMostOnePercent`, an expected failure.
+**Test.** `GateKnownIssuesTest.undeclaredBadFirstMinuteRollsBackAtMostOnePercent` and `FloodReversalTest.keepsAGoodModelThatFloodsForAnUndeclaredFirstMinute`, both expected failures.

@@ -1,11 +1,13 @@
-# An import that extends a watch restarts its detectors (open)
+# An import that extended a watch restarted its detectors
 
 **Found by** a model developer, from the code.
 
-**Symptom.** In a unit test, a gate that is recreated every ten minutes does not roll back a fleet-wide rise of x1.5 in six hours. Without that, it does. This has not been shown with imports on a cluster.
+**Symptom.** With an import of a new cohort every ten minutes, a fleet-wide rise of x1.5 was not rolled back in six hours. A site that worked half of the time stayed too, and a loss of every link did not page.
 
-**Cause.** A watch that gains cohorts gets a new plan, and `RolloutGate.restoreChanges` then recreates the gate on every controller. The detectors' scores are only in memory.
+**Cause.** A watch that gains cohorts gets a new plan, and each controller then creates a new gate. The detectors' scores were only in the old one.
 
-**Why it remains.** No fix was tried. The new gate would have to take the scores from the old one, or from saved records.
+**Fix.** `Gate.inheritScores` moves them to the new scope indexes, with the window in progress and the times since which cohorts have been silent or shut down.
 
-**Test.** `WatchEscapesTest.rollsBackARiseOfAHalfAlthoughTheGateIsRecreatedEveryTenMinutes`, an expected failure. It recreates the gate directly, without an import.
+**Test.** The tests of imports in `WatchEscapesTest`, and `GateInventoryTest.keepsTheScoresOfAWatchThatImportsExtend`.
+
+**Remains.** The tests that look back for minutes start again, as do the event logs from which a verdict's evidence comes.

@@ -14,6 +14,16 @@ first-stage canary's events in all stages so far. [The results](../../docs/gate-
 **Cost.** The final rollback comes about twice as late, with up to a third more incidents, because the robots run the candidate once more. Good rollouts have about two more probes of single cohorts at
 2,000 robots. Stages wait for some of them: an intermediate version took about 76 instead of 59 minutes to reach 100% at 42,000 robots (16 trials).
 
+## The later rollback on drawn harm
+
+At 2,000 robots, `c762d934` reverted drawn harm for good after 2.4 h instead of the 1.5 h of `7ed38c35`, held 4 of 600 trials, and had 115 excess incidents instead of 97. The decision logs of those trials, and of 600 more with `d3df412f`, show no error of logic.
+
+| Figure | Finding |
+|---|---|
+| Later rollback | Nearly all of it is in harm that begins before 100%, above all at a site or in a class from stage 1: for a site, 5.6 h instead of 3.0. The first harmed canary's probe now holds the stage, so the wider stage that proves the harm starts later. The exposure halves earlier: after 13 minutes instead of 23 |
+| Excess incidents | 103 with both releases on the second set of seeds, so the difference may be chance |
+| Held | In all 12 held trials of both sets, undecided probes had left the harmed canaries on the old model. Nine ended there with the harm off the fleet, before a promotion. In three, no canary remained, and the stage held for an operator; `7ed38c35` had one such trial |
+
 ## What failed
 
 | Version | Result | Change |

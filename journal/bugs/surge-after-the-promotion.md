@@ -15,3 +15,4 @@ has continued. It also follows at once if the probe cannot be saved within a sec
 
 **Remains.** A surge of x25 or more, a flood, or one that ends within the minute still rolls back. With the probe for every ratio, x50 on 432 robots missed its limit of 5 s for the rollback, and
 the debounce made a continuing x40 look ended.
+Raw events would solve the second, as they do [for one canary](flooding-shock-rolls-back-canary.md), but not the first. A probe must also be saved by a majority before any robot switches, whereas a rollback acts at once, so the worst harm would leave the fleet later.

@@ -95,8 +95,13 @@ final class RolloutGate implements AutoCloseable {
 
     /** Passes the saved state to the gate if it has changed. */
     void restoreChanges() {
-        if (!plan.equals(rollout.getGatePlan())) {
+        Gate previous = plan.equals(rollout.getGatePlan()) ? null : gate;
+        if (previous != null) {
             close();
+            callGate(open -> {
+                open.inheritScores(previous);
+                return open;
+            });
         }
         SavedRollout saved = SavedRollouts.describeRollout(state, rollout);
         if (!saved.equals(restored)) {

@@ -46,6 +46,25 @@ class GateInventoryTest {
         assertThat(listGateActions()).contains("rollout.probe");
     }
 
+    /** The slow detectors need five windows of four minutes. */
+    @Test
+    void keepsTheScoresOfAWatchThatImportsExtend() {
+        cluster.startRollout(RolloutSpec.of("release", "v2", List.of(ControllerCluster.LAST_STAGE), 1L));
+        cluster.awaitRelease(status -> status.state() == RolloutState.PROMOTED);
+        edge.setTakeoverFactors(id -> id / Inventories.COHORTS_PER_SITE == 2 ? 3 : 1);
+        InventoryRow renamed = Inventories.createRows(10, 10).get(0);
+
+        for (int index = 0; index < 10 && !listGateActions().contains("rollout.probe"); index++) {
+            String task = "task-copy-" + index;
+            importRows(row -> row.equals(renamed)
+                    ? new InventoryRow(row.robotId(), row.site(), row.hardwareRevision(), task)
+                    : row);
+            cluster.runSeconds(300);
+        }
+
+        assertThat(listGateActions()).contains("rollout.probe");
+    }
+
     @Test
     void continuesAProbeAfterTheRecallOfItsOldModel() {
         cluster.registerModel("v3", false);

@@ -177,6 +177,14 @@ public final class OfflineGate {
         restoreGate();
     }
 
+    /** Adds {@code copies}, which have the promoted model, to the watch, as an import does. */
+    public void extendWatch(List<GateCohort> copies) {
+        Gate previous = getGate();
+        rollout.extendWatch(previous.extendWatch(copies));
+        failOver();
+        getGate().inheritScores(previous);
+    }
+
     /** Takes cohorts out of the rollout, as another rollout or a change of their old model does. */
     public void setExcludedCohorts(BitSet cohortIds) {
         rollout.setExcludedCohorts(cohortIds);

@@ -6,6 +6,7 @@ import dev.koru.gate.proto.GatePlan;
 import dev.koru.gate.proto.TotalsRecord;
 import dev.koru.gate.rollout.Gate;
 import dev.koru.gate.rollout.SavedRollout;
+import dev.koru.gate.rollout.WatchExtension;
 import dev.koru.protocol.wire.GateStep;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -69,6 +70,15 @@ final class OfflineRollout {
                 saved.promoted() || step.getPromote(),
                 rolledBack,
                 saved.excludedCohortIds());
+    }
+
+    void extendWatch(WatchExtension extension) {
+        plan = extension.plan();
+        applyStep(extension.step().toBuilder()
+                .setAdvance(GateStep.Advance.newBuilder()
+                        .setStageIndex(saved.stageIndex())
+                        .addAllAddedCohortIds(extension.cohortIds()))
+                .build());
     }
 
     void setExcludedCohorts(BitSet cohortIds) {

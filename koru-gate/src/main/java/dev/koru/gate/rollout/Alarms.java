@@ -2,9 +2,12 @@ package dev.koru.gate.rollout;
 
 import dev.koru.gate.experiment.Observations;
 import dev.koru.protocol.wire.Evidence;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /** Alarms that no step has acted on. A follower keeps them for long enough to act if it becomes the leader. */
 final class Alarms {
@@ -26,12 +29,16 @@ final class Alarms {
                 new Key(alarm.rule(), alarm.scope(), alarm.metric()), new Entry(alarm, observations.getTimeMillis()));
     }
 
-    /** Removes all alarms, and returns those that have not expired, oldest first. */
-    List<Alarm> takeAlarms() {
-        List<Alarm> alarms = listAlarms(observations.getTimeMillis() - LIFETIME_MILLIS);
-        if (!entries.isEmpty()) {
-            entries.clear();
+    /** Removes all alarms that pass {@code isDue}, and returns those that have not expired, oldest first. */
+    List<Alarm> takeAlarms(Predicate<Alarm> isDue) {
+        if (entries.isEmpty()) {
+            return List.of();
         }
+        entries.values().removeIf(entry -> entry.timeMillis() < observations.getTimeMillis() - LIFETIME_MILLIS);
+        List<Alarm> alarms =
+                entries.values().stream().map(Entry::alarm).filter(isDue).toList();
+        Set<Alarm> taken = new HashSet<>(alarms);
+        entries.values().removeIf(entry -> taken.contains(entry.alarm()));
         return alarms;
     }
 

@@ -120,6 +120,21 @@ final class Decision {
 
     /** Adds a notice for an alarm on which the gate cannot act, unless it has done so within a day. */
     void reportAlarm(Alarm alarm, String message) {
+        if (alarm.isFlood() && !context.layout.isPooled(alarm.scope())) {
+            // A flood pages once a day for each site, whatever else has paged.
+            int site = context.layout.getSite(context.layout.getMembers(alarm.scope())[0]);
+            if (markReported("flood/" + site + "/" + alarm.metric())) {
+                getStep()
+                        .addNotices(createNotice(
+                                        GateStep.Notice.Kind.KIND_ALARM,
+                                        streamCandidateCohorts(alarm.scope()),
+                                        evidence.describeAlarm(alarm),
+                                        message)
+                                .setPage(true));
+                markReported(createReportKey(alarm.rule(), alarm.scope(), context.layout.getMetricId(alarm.metric())));
+                return;
+            }
+        }
         reportOnce(
                 alarm.rule(),
                 alarm.scope(),
@@ -129,11 +144,7 @@ final class Decision {
     }
 
     void addNotice(GateStep.Notice.Kind kind, IntStream cohorts, Evidence noticeEvidence, String message) {
-        GateStep.Notice.Builder notice = GateStep.Notice.newBuilder()
-                .setKind(kind)
-                .addAllCohortIds(context.layout.listCohortIds(cohorts))
-                .setEvidence(noticeEvidence)
-                .setMessage(message);
+        GateStep.Notice.Builder notice = createNotice(kind, cohorts, noticeEvidence, message);
         if (kind == GateStep.Notice.Kind.KIND_ALARM || kind == GateStep.Notice.Kind.KIND_PROBE_UNDECIDED) {
             Scope.Kind scopeKind = noticeEvidence.getScope().getKind();
             if (scopeKind == Scope.Kind.KIND_COHORT || scopeKind == Scope.Kind.KIND_SITE) {
@@ -185,23 +196,43 @@ final class Decision {
 
     private void reportOnce(
             Evidence.Rule rule, int scope, int metricId, Supplier<Evidence> alarmEvidence, String message) {
+        if (markReported(createReportKey(rule, scope, metricId))) {
+            addNotice(GateStep.Notice.Kind.KIND_ALARM, streamCandidateCohorts(scope), alarmEvidence.get(), message);
+        }
+    }
+
+    private static String createReportKey(Evidence.Rule rule, int scope, int metricId) {
+        return rule.getNumber() + "/" + scope + "/" + metricId;
+    }
+
+    /** Returns false, and changes nothing, if {@code key} has been reported within PAGE_INTERVAL_MILLIS. */
+    private boolean markReported(String key) {
         Map<String, Long> reportMillis =
                 new TreeMap<>(readNotices(context.records).getAlarmMillisMap());
         reportMillis.values().removeIf(millis -> context.getTimeMillis() - millis >= PAGE_INTERVAL_MILLIS);
-        if (reportMillis.putIfAbsent(rule.getNumber() + "/" + scope + "/" + metricId, context.getTimeMillis())
-                == null) {
-            context.records.writeRecord(
-                    NOTICES_KEY,
-                    readNotices(context.records).toBuilder()
-                            .clearAlarmMillis()
-                            .putAllAlarmMillis(reportMillis)
-                            .build());
-            addNotice(
-                    GateStep.Notice.Kind.KIND_ALARM,
-                    Arrays.stream(context.layout.getMembers(scope)).filter(context.assignments::isOnCandidate),
-                    alarmEvidence.get(),
-                    message);
+        if (reportMillis.putIfAbsent(key, context.getTimeMillis()) != null) {
+            return false;
         }
+        context.records.writeRecord(
+                NOTICES_KEY,
+                readNotices(context.records).toBuilder()
+                        .clearAlarmMillis()
+                        .putAllAlarmMillis(reportMillis)
+                        .build());
+        return true;
+    }
+
+    private IntStream streamCandidateCohorts(int scope) {
+        return Arrays.stream(context.layout.getMembers(scope)).filter(context.assignments::isOnCandidate);
+    }
+
+    private GateStep.Notice.Builder createNotice(
+            GateStep.Notice.Kind kind, IntStream cohorts, Evidence noticeEvidence, String message) {
+        return GateStep.Notice.newBuilder()
+                .setKind(kind)
+                .addAllCohortIds(context.layout.listCohortIds(cohorts))
+                .setEvidence(noticeEvidence)
+                .setMessage(message);
     }
 
     private void batchLocalPage(GateStep.Notice.Builder notice) {

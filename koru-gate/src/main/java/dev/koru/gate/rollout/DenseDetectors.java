@@ -43,6 +43,14 @@ final class DenseDetectors {
         changedCohorts.set(0, arms.length);
     }
 
+    /** The other detectors look back for minutes only. */
+    void inheritScores(DenseDetectors previous, ScopeMapping mapping) {
+        nextWindowMillis = previous.nextWindowMillis;
+        for (int index = 0; index < levelDetectors.length; index++) {
+            levelDetectors[index].inheritScores(previous.levelDetectors[index], mapping);
+        }
+    }
+
     /** Must be called when a cohort's assignment or its reporting robots change. */
     void markChanged(int cohort) {
         changedCohorts.set(cohort);

@@ -64,6 +64,17 @@ final class DenseLevelDetector {
         windowEventCounts = new double[scores.length];
     }
 
+    void inheritScores(DenseLevelDetector previous, ScopeMapping mapping) {
+        mapping.copyCohorts(previous.numerators, numerators);
+        mapping.copyCohorts(previous.denominators, denominators);
+        mapping.copyCohorts(previous.watched, watched);
+        mapping.copyScopes(previous.scores, scores, 1);
+        mapping.copyScopes(previous.alarmCounts, alarmCounts, 1);
+        mapping.copyScopes(previous.windowObserved, windowObserved, 1);
+        mapping.copyScopes(previous.windowExpected, windowExpected, 1);
+        mapping.copyScopes(previous.windowEventCounts, windowEventCounts, 1);
+    }
+
     /** Scores the window that ends now. {@code arms} has the model of each cohort. */
     void finishWindow(Arm[] arms) {
         double[] observed = new double[scores.length];

@@ -70,11 +70,17 @@ final class DenseLooks {
     private final RolloutContext context;
     private final Set<Integer> passedMetrics = new TreeSet<>();
 
-    /** The metrics that were beyond their limits at the last look. They hold the stage until a probe does so in their place. */
+    /** The metrics that were beyond their limits at the last look. They hold the stage until a probe has tested them. */
     private final BitSet suspectedMetrics = new BitSet();
 
-    /** The rarely measured values that had too few values at the last look, or were beyond their limits. A probe cannot decide them. */
+    /** The rarely measured values that had too few values at the last look. */
     private final BitSet openRareMetrics = new BitSet();
+
+    /** The rarely measured values that were beyond their limits at the last look. A probe cannot decide them. */
+    private final BitSet exceededRareMetrics = new BitSet();
+
+    /** The values without a baseline that were beyond their limits at the last look. A probe decides them if they are frequent. */
+    private final BitSet exceededUnrankedMetrics = new BitSet();
 
     private @Nullable Origin lookedOrigin;
     private int lookCount;
@@ -103,6 +109,8 @@ final class DenseLooks {
             passedMetrics.clear();
             suspectedMetrics.clear();
             openRareMetrics.clear();
+            exceededRareMetrics.clear();
+            exceededUnrankedMetrics.clear();
             canaryProbed = false;
         }
         if (origin != null
@@ -160,11 +168,13 @@ final class DenseLooks {
         IntPredicate tested = cohort -> !context.assignments.isExcluded(cohort);
         OptionalDouble ratio = UnrankedValues.findExcessRatio(experiment.getPeriod(), origin, metric, limit, tested);
         openRareMetrics.clear(metric);
+        exceededRareMetrics.clear(metric);
+        exceededUnrankedMetrics.set(metric, ratio.isPresent());
         if (!ranked && ratio.isEmpty() && context.layout.getMetricId(metric) != BuiltInMetrics.WORKING_SHARE) {
             RareValues values = new RareValues(experiment.getPeriod(), origin, metric, tested);
             ratio = workedMillis >= getTimeoutMillis() ? values.findExcessRatio(limit) : ratio;
-            openRareMetrics.set(
-                    metric, ratio.isPresent() || values.awaitsValues(context.getTimeMillis() - origin.getTimeMillis()));
+            openRareMetrics.set(metric, values.awaitsValues(context.getTimeMillis() - origin.getTimeMillis()));
+            exceededRareMetrics.set(metric, ratio.isPresent());
         }
         ratio.ifPresent(excessRatio -> raiseSuspicion(experiment, metric, excessRatio));
     }
@@ -182,9 +192,11 @@ final class DenseLooks {
             stage.getExperiment().awaitDenseOrigin(stage.hasLostCanary(context.assignments), 0);
         }
         repeatIncompleteLook(stage.getExperiment());
-        if (!suspectedMetrics.isEmpty() && Probes.hasDenseProbeInStage(context)) {
-            suspectedMetrics.stream().forEach(passedMetrics::add);
-            suspectedMetrics.clear();
+        for (int metric : suspectedMetrics.stream().toArray()) {
+            if (ProbedMetrics.isProbed(context, metric)) {
+                passedMetrics.add(metric);
+                suspectedMetrics.clear(metric);
+            }
         }
         if (!stage.getRecord().getPassedDenseMetricsList().containsAll(passedMetrics)) {
             passedMetrics.addAll(stage.getRecord().getPassedDenseMetricsList());
@@ -208,9 +220,19 @@ final class DenseLooks {
                 .count();
     }
 
-    /** Returns the metrics for which the stage still waits. */
+    /** Returns the metrics for whose data the stage still waits. */
     IntStream streamPendingMetrics() {
-        return Arrays.stream(context.layout.listDenseMetrics()).filter(metric -> hasLooks() && isPending(metric));
+        return Arrays.stream(context.layout.listDenseMetrics())
+                .filter(metric -> hasLooks() && !exceededRareMetrics.get(metric) && isPending(metric));
+    }
+
+    /** Returns the metrics that hold the stage for as long as the canaries' values are beyond their limits. */
+    IntStream streamExceededMetrics() {
+        return Arrays.stream(context.layout.listDenseMetrics())
+                .filter(metric -> hasLooks()
+                        && (exceededRareMetrics.get(metric)
+                                || (exceededUnrankedMetrics.get(metric)
+                                        && ProbedMetrics.isUndecided(context, metric))));
     }
 
     private boolean isPending(int metric) {
@@ -270,7 +292,9 @@ final class DenseLooks {
     private boolean isLateLookDue() {
         return lookCount == LOOK_COUNT
                 && context.getTimeMillis() - lastLookMillis >= LATE_LOOK_INTERVAL_MILLIS
-                && streamPendingMetrics().findAny().isPresent();
+                && IntStream.concat(streamPendingMetrics(), streamExceededMetrics())
+                        .findAny()
+                        .isPresent();
     }
 
     /** Returns the time since {@code origin}, without that in which the canaries were idle. */

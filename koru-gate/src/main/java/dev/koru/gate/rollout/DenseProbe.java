@@ -50,6 +50,8 @@ final class DenseProbe extends Probe {
 
     private static final double MAX_CLEARING_SEVERITY = 2;
 
+    private static final double MAX_TESTED_SEVERITY = 0.5;
+
     /** From this severity, the shortest period decides. */
     private static final double OBVIOUS_SEVERITY = 2.5;
 
@@ -142,6 +144,22 @@ final class DenseProbe extends Probe {
         return new Period(context.observations, context.baselines, context.baselines::getRate, draw);
     }
 
+    /** This probe tests no incidents, and can last for hours. After a shift, only faulty robots still have any. */
+    @Override
+    boolean yieldsTo(Alarm suspicion) {
+        return !context.layout.isDense(suspicion.metric())
+                && !context.layout.isAvailability(suspicion.metric())
+                && !suspicion.isMild()
+                && (suspicion.isFlood()
+                        || Arrays.stream(context.layout.getMembers(suspicion.scope()))
+                                .anyMatch(cohort -> context.observations.getWorkingCount(cohort) > 0));
+    }
+
+    @Override
+    boolean yieldsToFlood(int metric) {
+        return true;
+    }
+
     @Override
     boolean isActive(int cohort) {
         return context.observations.getCohort(cohort).getRobotCount(RobotGauge.REPORTING) > 0;
@@ -198,6 +216,18 @@ final class DenseProbe extends Probe {
                                 && !isEstimateBeyondLimit()));
     }
 
+    /** Returns the suspected metric, and the others whose estimates in this probe are nearer to no change than to their limits. */
+    IntStream streamTestedMetrics() {
+        return state.getHarmTestsList().stream()
+                .filter(test -> test.getMetric() == state.getMetric()
+                        || (hasEvidence(test)
+                                && DenseArms.estimateRatio(test.getCanary(), test.getControl()).stream()
+                                        .anyMatch(ratio -> DenseChange.computeSeverity(
+                                                        context.layout.getMetric(test.getMetric()), ratio)
+                                                < MAX_TESTED_SEVERITY)))
+                .mapToInt(BetRecord::getMetric);
+    }
+
     /** A probe without evidence gives up early, because its cohorts can be in no other probe. */
     @Override
     boolean hasTimedOut() {
@@ -215,9 +245,12 @@ final class DenseProbe extends Probe {
     }
 
     private boolean hasEvidence() {
-        BetRecord test = state.getHarmTests(0);
+        return hasEvidence(state.getHarmTests(0));
+    }
+
+    private boolean hasEvidence(BetRecord test) {
         ArmSums sums = DenseArms.addSums(test.getCanary(), test.getControl());
-        MetricDefinition definition = context.layout.getMetric(state.getMetric());
+        MetricDefinition definition = context.layout.getMetric(test.getMetric());
         // A share that is nearly always 0 has few expected events, but its values show that it has not risen.
         return (Tolerances.isShare(definition)
                         ? sums.getDenominator()

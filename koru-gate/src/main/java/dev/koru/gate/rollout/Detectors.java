@@ -38,7 +38,7 @@ final class Detectors {
     private static final double MAX_IGNORED_WORKING_CHANGE = 0.15;
 
     private static final class Detector {
-        final Cusum fast = new Cusum();
+        Cusum fast = new Cusum();
 
         /** Expected events per second. */
         double rate;
@@ -46,7 +46,7 @@ final class Detectors {
         float largestSiteRate;
 
         /** A cohort's share of its site's events, or a metric's share of all events at a site. */
-        final ShareCusum share = new ShareCusum();
+        ShareCusum share = new ShareCusum();
 
         /** The timely events of a site so far. */
         int eventCount;
@@ -99,6 +99,21 @@ final class Detectors {
         watched = new boolean[workingCounts.length];
         readCandidateSeconds = new double[workingCounts.length];
         windowSeconds = new double[workingCounts.length];
+    }
+
+    void inheritScores(Detectors previous, ScopeMapping mapping) {
+        for (int index = 0; index < previous.detectors.length; index++) {
+            Detector detector = getDetector(mapping.getNewScope(index / metricCount), index % metricCount);
+            detector.fast = previous.detectors[index].fast;
+            detector.share = previous.detectors[index].share;
+            detector.eventCount = previous.detectors[index].eventCount;
+        }
+        slow.inheritScores(previous.slow, mapping);
+        repeats.inheritScores(previous.repeats, mapping);
+        mildRises.inheritScores(previous.mildRises, mapping);
+        previous.layout.streamCohorts().forEach(previous::readWorkingTime);
+        mapping.copyCohorts(previous.windowSeconds, windowSeconds);
+        updateAllCohorts();
     }
 
     /** Adds an event that occurred on the candidate, outside a washout. */
@@ -273,7 +288,7 @@ final class Detectors {
         if (!context.assignments.isProbed(cohort) && onCandidate) {
             locallyProbedCohorts.clear(cohort);
         }
-        // A probe of stops can take hours, and tests no other metric.
+        // Such a probe can take hours, and tests no other incident metric.
         watched[cohort] = onCandidate
                 && (!context.assignments.isProbed(cohort) || context.stopProbeCohorts.get(cohort))
                 && (workingCounts[cohort] > 0

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes a scope and metric for operators. No decision depends on these figures. */
 final class EvidenceBuilder {
+    static final String WARM_UP_HINT =
+            "The robots had switched less than a minute before. If the model is only worse while it warms up, declare warm_up_seconds.";
+
     static final int MAX_WORST_COUNT = 5;
 
     /** The 99.5th percentile of the standard normal distribution. */
@@ -58,8 +61,7 @@ final class EvidenceBuilder {
                                 .map(cohort -> context.assignments.getMillisSinceSwitch(cohort) <= hintMillis ? 1 : -1)
                                 .sum()
                         > 0) {
-            evidence.addNotes(
-                    "The robots had switched less than a minute before. If the model is only worse while it warms up, declare warm_up_seconds.");
+            evidence.addNotes(WARM_UP_HINT);
         }
         return evidence.build();
     }

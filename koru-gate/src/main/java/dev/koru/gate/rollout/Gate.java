@@ -46,6 +46,7 @@ public final class Gate implements AutoCloseable {
     private final Probes probes;
     private final SuspicionFilter suspicionFilter;
     private final GrossHarmConfirmation grossHarm;
+    private final CanaryConfirmation canaryHarm;
     private final Stages stages;
     private final StageTests stageTests;
     private SavedRollout saved = SavedRollout.createInitial();
@@ -71,6 +72,7 @@ public final class Gate implements AutoCloseable {
         probes = new Probes(context, monitors.detectors, evidence);
         suspicionFilter = new SuspicionFilter(context);
         grossHarm = new GrossHarmConfirmation(context, probes, evidence);
+        canaryHarm = new CanaryConfirmation(context, probes, evidence);
         stages = new Stages(context, probes);
         stageTests = new StageTests(context, probes);
         context.layout
@@ -188,6 +190,7 @@ public final class Gate implements AutoCloseable {
                 .ifPresent(found -> rollbacks.add(
                         GateStep.Rollback.newBuilder().setEvidence(found).build())));
         List<Alarm> alarms = new ArrayList<>(grossHarm.listBlockedAlarms());
+        alarms.addAll(canaryHarm.listBlockedAlarms());
         alarms.addAll(context.alarms.listAlarms(sinceMillis));
         for (Alarm alarm : alarms) {
             if (!alarm.isSuspicion()
@@ -207,6 +210,16 @@ public final class Gate implements AutoCloseable {
     /** Returns what adds {@code cohorts}, which have the promoted model, to the watch. This gate does not change. */
     public WatchExtension extendWatch(List<GateCohort> cohorts) {
         return WatchExtension.fromCohorts(context.layout, saved, cohorts);
+    }
+
+    /**
+     * Continues the detectors of {@code previous}, if this gate's plan is its {@link WatchExtension}. Call it after the first
+     * {@link #restore}, before any further counts arrive. {@code previous} must not be used again.
+     */
+    public void inheritScores(Gate previous) {
+        if (ScopeMapping.isExtension(previous.context.layout, context.layout)) {
+            monitors.inheritScores(previous.monitors, new ScopeMapping(previous.context.layout, context.layout));
+        }
     }
 
     /** Returns whether shadow mode has prevented a rollback. */
@@ -254,13 +267,14 @@ public final class Gate implements AutoCloseable {
             events.findEvidence(false).ifPresent(found -> decision.rollBack(context.layout.getFleetScope(), found));
         }
         grossHarm.runDueChecks(decision);
-        List<Alarm> alarms = context.alarms.takeAlarms();
+        canaryHarm.runDueChecks(decision);
+        List<Alarm> alarms = context.alarms.takeAlarms(alarm -> !FloodReversal.awaitsEvents(context, alarm));
         if (!alarms.isEmpty() || suspicionFilter.hasDeferrals()) {
             alarms.stream()
                     .filter(alarm -> !alarm.isSuspicion())
                     .sorted(Comparator.comparingInt(Alarm::scope).reversed())
                     .forEach(alarm -> {
-                        if (!grossHarm.deferAlarm(alarm, decision)) {
+                        if (!grossHarm.deferAlarm(alarm, decision) && !canaryHarm.deferAlarm(alarm, decision)) {
                             decision.actOnAlarm(alarm);
                         }
                     });
@@ -379,6 +393,14 @@ public final class Gate implements AutoCloseable {
                         scope -> decision.reportAlarm(
                                 Alarm.ofSuspicion(scope, context.layout.findMetric(BuiltInMetrics.SILENCE), 1, 1),
                                 "Most of these robots usually work around the clock, but have been shut down for 10 minutes. No controls show whether the candidate is the cause."));
+        if (probes.getProbes().isEmpty()) {
+            monitors.denseLooks
+                    .streamExceededMetrics()
+                    .forEach(
+                            metric -> decision.reportAlarm(
+                                    Alarm.ofSuspicion(fleet, metric, 1, 1),
+                                    "The canaries' values are beyond the limit, and too rare for a probe to show the cause. Advance with an override, or roll back."));
+        }
         if (!stage.isPromoted() && !stages.allowsRedraw() && new Holds(context).hasLostAllCanaries()) {
             decision.reportAlarm(
                     Alarm.ofRule(Evidence.Rule.RULE_NONE, fleet, context.layout.findMetric(BuiltInMetrics.CRASH), ""),

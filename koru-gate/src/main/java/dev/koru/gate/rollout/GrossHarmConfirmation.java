@@ -6,12 +6,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * Separates gross harm from an unrelated surge when there are no controls. A probe of the fleet takes the robots off the candidate as
  * soon as a rollback would. The rollback follows unless the surge continues on the old model for a minute.
  *
- * <p>Only the leader has this state. A successor still has the alarm, cannot start a second probe, and therefore rolls back.
+ * <p>Only the leader has this state. A successor still has the alarm, and continues from the start of the saved probe.
  */
 final class GrossHarmConfirmation {
     private static final long TIMEOUT_MILLIS = 60_000;
@@ -60,7 +61,7 @@ final class GrossHarmConfirmation {
                 || context.layout.isAvailability(alarm.metric())
                 || !context.stage.getSchedule().isLast()
                 || decision.isFinal()
-                || ((alarms.isEmpty() || hasExpired()) && !startProbe(alarm, decision))) {
+                || ((alarms.isEmpty() || hasExpired()) && !resumeProbe() && !startProbe(alarm, decision))) {
             return false;
         }
         if (alarms.keySet().stream().noneMatch(known -> known.metric() == alarm.metric())) {
@@ -104,6 +105,25 @@ final class GrossHarmConfirmation {
         return context.getTimeMillis() - startMillis > 2 * TIMEOUT_MILLIS;
     }
 
+    /** Continues the confirmation that an earlier leader began, if there is one. Its postponed first draw marks its probe. */
+    private boolean resumeProbe() {
+        Optional<Probe> probe = probes.getProbes().stream()
+                .filter(open -> isFleetProbe(open)
+                        && open.state.getPeriodMillis() == 0
+                        && open.state.getNextDrawMillis() == computeFirstDrawMillis(open.state.getStartMillis()))
+                .findAny();
+        probe.ifPresent(open -> {
+            alarms.clear();
+            startMillis = open.state.getStartMillis();
+            nextCheckMillis = context.getTimeMillis();
+        });
+        return probe.isPresent();
+    }
+
+    private static long computeFirstDrawMillis(long probeStartMillis) {
+        return probeStartMillis + TIMEOUT_MILLIS + CHECK_INTERVAL_MILLIS;
+    }
+
     private boolean startProbe(Alarm alarm, Decision decision) {
         int fleet = context.layout.getFleetScope();
         if (!context.canSwitchBack()
@@ -132,7 +152,7 @@ final class GrossHarmConfirmation {
     /** Includes the cohorts that a probe would leave untouched, and postpones its first draw until the verdict. */
     private Probe revertAllCohorts(Probe probe) {
         probe.streamCohorts().forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
-        probe.state.setNextDrawMillis(startMillis + TIMEOUT_MILLIS + CHECK_INTERVAL_MILLIS);
+        probe.state.setNextDrawMillis(computeFirstDrawMillis(startMillis));
         if (probe.state.getLongWashoutMillis() == 0) {
             probe.state.clearSampleSize();
         }

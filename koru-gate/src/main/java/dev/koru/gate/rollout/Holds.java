@@ -101,6 +101,7 @@ final class Holds {
                 monitors.silenceRule.listUnexplainedLosses());
         checkDeferredSilences();
         checkStatedLimits();
+        checkRareValues(monitors.denseLooks);
         checkMetricsArrive();
         checkCandidateRuns();
         checkClassesRun();
@@ -204,6 +205,16 @@ final class Holds {
                             limit.ratio()),
                     context.streamEligible(limit.scope()).filter(context.assignments::isOnCandidate));
         }
+    }
+
+    private void checkRareValues(DenseLooks denseLooks) {
+        denseLooks
+                .streamExceededMetrics()
+                .forEach(metric -> addHold(
+                        Kind.KIND_WARNING,
+                        "The canaries' values of " + layout.getMetric(metric).getName()
+                                + " are beyond the limit, and too rare for a probe to show the cause; review them, then override or roll back",
+                        layout.streamCohorts().filter(context.assignments::isCanary)));
     }
 
     private void checkMetricsArrive() {

@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -135,22 +136,34 @@ final class IncidentProbe extends Probe {
     @Override
     boolean delaysFirstDraw(Decision decision) {
         int[] cohorts = streamCohorts().toArray();
-        if (!Reversal.isRunning(context, state)
-                || cohorts.length == 0
-                || !Arrays.stream(cohorts).allMatch(decision::canRedraw)) {
+        if (cohorts.length == 0 || !Arrays.stream(cohorts).allMatch(decision::canRedraw)) {
+            return false;
+        }
+        FloodReversal flood = FloodReversal.findRunning(context, state, cohorts).orElse(null);
+        if (flood != null) {
+            return applyVerdict(flood.computeVerdict(), cohorts, flood::createAlarm, decision);
+        }
+        if (!Reversal.isRunning(context, state)) {
             return false;
         }
         Reversal reversal = new Reversal(context, state, cohorts);
         Reversal.Verdict verdict = reversal.computeVerdict();
+        if (verdict == Reversal.Verdict.INCONCLUSIVE) {
+            setFirstCounts(reversal.readReturnCounts());
+        }
+        return applyVerdict(verdict, cohorts, reversal::createAlarm, decision);
+    }
+
+    /** Returns whether the reversal continues. */
+    private boolean applyVerdict(Reversal.Verdict verdict, int[] cohorts, Supplier<Alarm> alarm, Decision decision) {
         switch (verdict) {
             case ASSIGN_CANDIDATE -> assignArm(cohorts, Assignments.Arm.CANDIDATE);
             case ASSIGN_OLD_MODEL -> assignArm(cohorts, Assignments.Arm.OLD);
             case HARM -> {
-                decision.actOnAlarm(reversal.createAlarm());
+                decision.actOnAlarm(alarm.get());
                 ClassSuspicion.raiseIfShared(context, state.getScope(), state.getMetric());
             }
-            case INCONCLUSIVE -> setFirstCounts(reversal.readReturnCounts());
-            case OPEN -> {}
+            case INCONCLUSIVE, OPEN -> {}
         }
         return verdict != Reversal.Verdict.INCONCLUSIVE;
     }
@@ -194,7 +207,7 @@ final class IncidentProbe extends Probe {
         }
     }
 
-    /** Returns whether {@code suspicion} may take its cohorts from this probe. */
+    @Override
     boolean yieldsTo(Alarm suspicion) {
         Layout layout = context.layout;
         if (layout.isDense(suspicion.metric()) || suspicion.isMild()) {
@@ -203,7 +216,7 @@ final class IncidentProbe extends Probe {
         if (suspicion.isFlood()) {
             return yieldsToFlood(suspicion.metric());
         }
-        if (state.getStartedByStops() && !layout.isAvailability(suspicion.metric())) {
+        if (yieldsToOtherIncidents() && !layout.isAvailability(suspicion.metric())) {
             return true;
         }
         return state.getMild()

@@ -135,6 +135,10 @@ final class MildRiseDetector {
                         .build());
     }
 
+    void inheritScores(MildRiseDetector previous, ScopeMapping mapping) {
+        mapping.copyPooledScopes(previous.states, states, layout.getIncidentMetricCount());
+    }
+
     /** Adds an event that passed the debounce. */
     void addEvent(int cohort, int metric) {
         int[] scopes = layout.getScopes(cohort);

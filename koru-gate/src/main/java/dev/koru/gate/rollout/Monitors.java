@@ -65,6 +65,15 @@ final class Monitors implements CountListener {
         });
     }
 
+    /** Takes over what the rules of the watch need minutes or hours to collect. */
+    void inheritScores(Monitors previous, ScopeMapping mapping) {
+        windowNumber = previous.windowNumber;
+        detectors.inheritScores(previous.detectors, mapping);
+        denseDetectors.inheritScores(previous.denseDetectors, mapping);
+        silenceRule.inheritLosses(previous.silenceRule);
+        shutdownRule.inheritShutdowns(previous.shutdownRule, mapping);
+    }
+
     @Override
     public void onIncident(int cohort, int metricId, long modelId, IncidentKind kind) {
         markCriticalEvents(cohort);

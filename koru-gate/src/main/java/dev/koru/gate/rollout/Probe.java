@@ -80,9 +80,17 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
     /** Notes when the robots have switched, on every replica, so that a new leader does not repeat the washout. */
     void observeSwitches() {}
 
+    /** Returns whether {@code suspicion} may take its cohorts from this probe. */
+    abstract boolean yieldsTo(Alarm suspicion);
+
     /** Returns whether a flood of {@code metric} may take its cohorts from this probe. */
-    boolean yieldsToFlood(int metric) {
-        return false;
+    abstract boolean yieldsToFlood(int metric);
+
+    /** Returns whether the detectors keep the other incident metrics of its cohorts, and their suspicions may take those from it. */
+    boolean yieldsToOtherIncidents() {
+        return state.getStartedByStops()
+                || context.layout.isDense(state.getMetric())
+                || (context.layout.isPooled(state.getScope()) && context.layout.isAvailability(state.getMetric()));
     }
 
     Outcome advanceProbe(Decision decision) {

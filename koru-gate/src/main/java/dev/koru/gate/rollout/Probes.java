@@ -200,7 +200,7 @@ final class Probes {
     private void preemptProbes(Alarm suspicion, Decision decision) {
         preemptedCohorts.clear();
         probes.values().removeIf(probe -> {
-            if (!(probe instanceof IncidentProbe incidentProbe && incidentProbe.yieldsTo(suspicion))) {
+            if (!probe.yieldsTo(suspicion)) {
                 return false;
             }
             int[] cohorts = probe.removeCohorts(
@@ -282,7 +282,7 @@ final class Probes {
         IntPredicate floodMetrics = probe::yieldsToFlood;
         for (int cohort : probe.state.getCohortsList()) {
             context.preemptingFloodMetrics[cohort] = floodMetrics;
-            context.stopProbeCohorts.set(cohort, probe.state.getStartedByStops());
+            context.stopProbeCohorts.set(cohort, probe.yieldsToOtherIncidents());
         }
     }
 
@@ -304,17 +304,7 @@ final class Probes {
             return false;
         }
         // A stage's own looks repeat the suspicion that a probe has just cleared.
-        return suspicion.experiment() == null || !hasDenseProbeInStage(context);
-    }
-
-    /** Returns whether a suspicion has started a pooled probe of the dense metrics in the current stage. */
-    static boolean hasDenseProbeInStage(RolloutContext context) {
-        return context.records
-                .readRecord(BUDGET_KEY, ProbeBudgetRecord.parser())
-                .filter(saved -> saved.hasLastDenseProbeMillis()
-                        && saved.getLastDenseProbeMillis()
-                                >= context.stage.getRecord().getStartMillis())
-                .isPresent();
+        return suspicion.experiment() == null || !ProbedMetrics.isProbed(context, suspicion.metric());
     }
 
     /** Returns the share of the fleet that a dense probe switches at most. */
@@ -364,6 +354,7 @@ final class Probes {
         if (scheduled) {
             nextBudget.setLastScheduledProbeMillis(context.getTimeMillis());
         } else if (tier == ErrorBudget.ProbeTier.DENSE) {
+            // Controllers of feature levels up to 4 read it.
             nextBudget.setLastDenseProbeMillis(context.getTimeMillis());
         }
         saveBudget(nextBudget);
@@ -435,6 +426,7 @@ final class Probes {
                 }
             } else if (!probe.state.getScheduled() && layout.isPooled(probe.state.getScope())) {
                 DenseProbeBudget.addClear(context, probe.state);
+                ProbedMetrics.addProbe(context, (DenseProbe) probe, cleared);
             }
             decision.addNotice(
                     cleared ? GateStep.Notice.Kind.KIND_PROBE_CLEARED : GateStep.Notice.Kind.KIND_PROBE_UNDECIDED,

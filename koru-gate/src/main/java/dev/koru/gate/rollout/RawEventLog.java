@@ -2,7 +2,7 @@ package dev.koru.gate.rollout;
 
 import dev.koru.gate.design.Layout;
 
-/** The latest events of each incident metric before any filter, by arrival. No decision depends on them. */
+/** The latest events of each incident metric before any filter, by arrival. */
 final class RawEventLog {
     /** Holds 18 hours of one robot that has an event in every second. */
     private static final int MIN_CAPACITY_LIMIT = 1 << 16;

@@ -56,6 +56,10 @@ final class RepeatDetector {
                 .toArray(State[]::new);
     }
 
+    void inheritScores(RepeatDetector previous, ScopeMapping mapping) {
+        mapping.copyPooledScopes(previous.states, states, layout.getIncidentMetricCount());
+    }
+
     /** Adds an event that passed the debounce. */
     void addEvent(int cohort, int metric, boolean counted) {
         int[] scopes = layout.getScopes(cohort);

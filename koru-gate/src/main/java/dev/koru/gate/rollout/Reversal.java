@@ -22,7 +22,7 @@ final class Reversal {
         INCONCLUSIVE
     }
 
-    private static final int MAX_COHORT_COUNT = 3;
+    static final int MAX_COHORT_COUNT = 3;
     private static final double MIN_SUSPECTED_RATIO = 4;
     private static final double HARM_RATIO = 8;
 
@@ -50,10 +50,10 @@ final class Reversal {
     private static final int MIN_HARM_EVENT_COUNT = 5;
 
     /** In a longer phase, an unrelated disturbance is too likely. */
-    private static final long PHASE_TIMEOUT_MILLIS = 1_800_000;
+    static final long PHASE_TIMEOUT_MILLIS = 1_800_000;
 
     /** However busy a cohort is, a short shock must not span the whole design. */
-    private static final long MIN_WITHDRAWAL_MILLIS = 240_000;
+    static final long MIN_WITHDRAWAL_MILLIS = 240_000;
 
     /** A rise began with the stage if its probe started within this time after the warm-up. */
     private static final long MAX_ONSET_MILLIS = 900_000;
@@ -83,10 +83,7 @@ final class Reversal {
         this.cohorts = cohorts;
         metric = probe.getMetric();
         onCandidate = Arrays.stream(cohorts).anyMatch(context.assignments::isOnCandidate);
-        switchMillis = context.getTimeMillis()
-                - Arrays.stream(cohorts)
-                        .mapToLong(context.assignments::getMillisSinceSwitch)
-                        .reduce(context.getTimeMillis() - probe.getStartMillis(), Math::min);
+        switchMillis = findSwitchMillis(context, probe, cohorts);
         long washoutEndMillis = Arrays.stream(cohorts)
                 .filter(cohort -> onCandidate)
                 .mapToLong(context.assignments::getWashoutEndMillis)
@@ -105,13 +102,33 @@ final class Reversal {
                 && !context.stage.getSchedule().isLast();
     }
 
+    /** Returns the time of the latest switch of {@code cohorts}, or the start of {@code probe} if that is later. */
+    static long findSwitchMillis(RolloutContext context, ProbeRecordOrBuilder probe, int[] cohorts) {
+        return context.getTimeMillis()
+                - Arrays.stream(cohorts)
+                        .mapToLong(context.assignments::getMillisSinceSwitch)
+                        .reduce(context.getTimeMillis() - probe.getStartMillis(), Math::min);
+    }
+
     Verdict computeVerdict() {
         long phaseMillis = context.getTimeMillis() - startMillis;
-        if (onCandidate && phaseMillis <= MAX_FLOOD_PHASE_MILLIS && hasFloodOnCandidateOnly()) {
-            return phaseMillis < MIN_FLOOD_PHASE_MILLIS ? Verdict.OPEN : Verdict.HARM;
+        if (onCandidate && phaseMillis <= MAX_FLOOD_PHASE_MILLIS && (hasFlood() || counts.concentrated())) {
+            boolean sustained = FloodCounts.readCounts(
+                            context, metric, cohorts, true, startMillis, context.getTimeMillis())
+                    .isSustained();
+            if (!sustained && phaseMillis < MIN_FLOOD_PHASE_MILLIS) {
+                return Verdict.OPEN;
+            }
+            if (hasFloodOnCandidateOnly()) {
+                return Verdict.HARM;
+            }
+            if (sustained) {
+                // The FloodReversal then tests whether it ends with the switch.
+                return Verdict.ASSIGN_OLD_MODEL;
+            }
         }
         // The robots bring their floods along to the old model, until the debounce after their last events.
-        if (!onCandidate && phaseMillis < context.assignments.getProbeWashoutMillis() && hasWideFlood(false)) {
+        if (!onCandidate && phaseMillis < context.assignments.getProbeWashoutMillis() && hasFlood()) {
             return Verdict.OPEN;
         }
         if (phaseMillis >= PHASE_TIMEOUT_MILLIS || (phaseMillis > 0 && hasFlood()) || counts.concentrated()) {
@@ -216,15 +233,11 @@ final class Reversal {
         return Arrays.stream(cohorts).anyMatch(cohort -> isFlooded(cohort, onCandidate));
     }
 
-    private boolean hasWideFlood(boolean candidate) {
-        return Arrays.stream(cohorts)
-                .anyMatch(cohort -> isFlooded(cohort, candidate)
-                        && countFloodingRobots(cohort, candidate) >= MIN_WIDE_FLOOD_ROBOT_COUNT);
-    }
-
     /** Returns whether more robots flood than an obstruction reaches, and no cohort at their sites floods on the old model. */
     private boolean hasFloodOnCandidateOnly() {
-        return hasWideFlood(true)
+        return Arrays.stream(cohorts)
+                        .anyMatch(cohort -> isFlooded(cohort, true)
+                                && countFloodingRobots(cohort, true) >= MIN_WIDE_FLOOD_ROBOT_COUNT)
                 && Arrays.stream(cohorts)
                         .flatMap(cohort -> context.streamEligible(context.layout.getSite(cohort)))
                         .noneMatch(cohort -> isFlooded(cohort, false));

@@ -41,7 +41,7 @@ final class RolloutContext {
     /** By cohort, the metrics whose flood would take it out of its probe. Meaningless for a cohort that is in none. */
     final IntPredicate[] preemptingFloodMetrics;
 
-    /** The cohorts whose probe was started by stops. Meaningless for a cohort that is in none. */
+    /** The cohorts whose probe {@linkplain Probe#yieldsToOtherIncidents yields to other incidents}. Meaningless for a cohort that is in none. */
     final BitSet stopProbeCohorts = new BitSet();
 
     /** By cohort * metric count + metric. */

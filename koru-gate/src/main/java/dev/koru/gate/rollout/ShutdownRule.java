@@ -33,6 +33,11 @@ final class ShutdownRule extends AvailabilityRule {
         longestProbedMillis = new long[layout.getCohortCount()];
     }
 
+    void inheritShutdowns(ShutdownRule previous, ScopeMapping mapping) {
+        stoppedSinceMillis.putAll(previous.stoppedSinceMillis);
+        mapping.copyCohorts(previous.longestProbedMillis, longestProbedMillis);
+    }
+
     /** Returns the widest scope whose shutdown is suspected now. */
     OptionalInt findStoppedScope() {
         return stoppedScope;

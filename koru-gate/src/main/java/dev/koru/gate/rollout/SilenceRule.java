@@ -68,6 +68,14 @@ final class SilenceRule extends AvailabilityRule {
         outages = new OutageHistory(context);
     }
 
+    void inheritLosses(SilenceRule previous) {
+        lostSinceMillis.putAll(previous.lostSinceMillis);
+        silentSinceMillis.putAll(previous.silentSinceMillis);
+        recoveredSinceMillis.putAll(previous.recoveredSinceMillis);
+        relapseCounts.putAll(previous.relapseCounts);
+        hadFleetLoss = previous.hadFleetLoss;
+    }
+
     @Override
     void trackCohort(int cohort) {
         outages.trackCohort(cohort);

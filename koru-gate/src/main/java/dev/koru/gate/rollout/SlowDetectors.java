@@ -81,6 +81,18 @@ final class SlowDetectors {
         return Math.min(MAX_WINDOW_SCORE, count * EVENT_SCORE - (RATIO - 1) * MARGIN * expectedCount);
     }
 
+    void inheritScores(SlowDetectors previous, ScopeMapping mapping) {
+        mapping.copyScopes(previous.windowCounts, windowCounts, metricCount);
+        mapping.copyScopes(previous.scores, scores, metricCount);
+        mapping.copyScopes(previous.runLengths, runLengths, metricCount);
+        mapping.copyScopes(previous.runCounts, runCounts, metricCount);
+        mapping.copyScopes(previous.runExpectedCounts, runExpectedCounts, metricCount);
+        mapping.copyScopes(previous.recentCounts, recentCounts, metricCount);
+        mapping.copyScopes(previous.recentExpectedCounts, recentExpectedCounts, metricCount);
+        System.arraycopy(previous.fleetLevels, 0, fleetLevels, 0, metricCount);
+        System.arraycopy(previous.recentFleetLevels, 0, recentFleetLevels, 0, metricCount);
+    }
+
     void addEvent(int scope, int metric) {
         windowCounts[getIndex(scope, metric)]++;
     }

@@ -17,18 +17,15 @@ import dev.koru.gate.proto.OffsetRecord;
 import dev.koru.gate.proto.ProbeRecord;
 import dev.koru.gate.proto.TotalsRecord;
 import dev.koru.protocol.wire.GateStep;
-import dev.koru.protocol.wire.Scope;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
- * Adds cohorts to a promoted rollout. The caller saves all three parts together, and then creates a new {@link Gate}.
+ * Adds cohorts to a promoted rollout. The caller saves all three parts together, and then creates a new {@link Gate},
+ * which {@linkplain Gate#inheritScores inherits the scores} of the previous one.
  *
  * @param step converts the records to the indexes of {@code plan}, so that open probes and spent budgets continue
  */
@@ -36,10 +33,7 @@ public record WatchExtension(List<Integer> cohortIds, GatePlan plan, GateStep st
     static WatchExtension fromCohorts(Layout layout, SavedRollout saved, List<GateCohort> cohorts) {
         GatePlan plan = Planner.appendCohorts(layout.getPlan(), cohorts);
         Layout extended = new Layout(plan);
-        Map<Scope, Integer> newScopes = IntStream.range(0, extended.getScopeCount())
-                .boxed()
-                .collect(Collectors.toMap(extended::describeScope, scope -> scope));
-        IntUnaryOperator mapping = scope -> Objects.requireNonNull(newScopes.get(layout.describeScope(scope)));
+        IntUnaryOperator mapping = new ScopeMapping(layout, extended)::getNewScope;
         Records records = new Records();
         records.replaceRecords(saved.records());
         convertOffsets(records, saved.records(), mapping);

@@ -123,12 +123,12 @@ class CanaryDetectorTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(doubles = {60, 300})
-    void keepsAGoodModelWhoseFirstMinuteIsBadInOneCanary(double factor) {
+    /** {@link FloodReversalTest} has a first minute that floods. */
+    @Test
+    void keepsAGoodModelWhoseFirstMinuteIsBadInOneCanary() {
         Trial trial = Trial.startStage(1, 1, createSpec(0.1, 0.5));
         trial.fleet.setBehavior(multiplyTakeovers(
-                factor, robot -> robot.cohort.id() == trial.canaryId && robot.secondsSinceAssignment < 55));
+                60, robot -> robot.cohort.id() == trial.canaryId && robot.secondsSinceAssignment < 55));
         trial.fleet.awaitNotice(GateStep.Notice.Kind.KIND_PROBE_CLEARED, Duration.ofHours(3));
         trial.fleet.assertNoRollback();
     }

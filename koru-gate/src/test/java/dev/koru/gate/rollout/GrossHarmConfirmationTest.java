@@ -48,6 +48,31 @@ class GrossHarmConfirmationTest {
                 .containsExactly(Evidence.Rule.RULE_GROSS_HARM);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newLeaderRollsBackOnlyIfTheRiseHasEnded(boolean shared) {
+        FleetCounts counts = new FleetCounts();
+        counts.applyUpdate(0, fleet.gate.getSummaries().createUpdate(0), fleet.nowMillis);
+        Gate successor = new Gate(fleet.gate.getPlan(), counts, fleet.nowMillis);
+        successor.restore(fleet.gate.getSaved(), fleet.nowMillis);
+        fleet.setBehavior(robot -> robot.takeoverFactor = shared || robot.onCandidate ? 12 : 1);
+        boolean rolledBack = false;
+
+        for (int second = 0; second < 50 && !rolledBack; second++) {
+            fleet.runFor(Duration.ofSeconds(1));
+            counts.applyUpdate(0, fleet.gate.getSummaries().createUpdate(0), fleet.nowMillis);
+            successor.observe(fleet.nowMillis);
+            if (!fleet.gate.hasEnded()) {
+                successor.restore(fleet.gate.getSaved(), fleet.nowMillis);
+            }
+            rolledBack = second >= 8
+                    && successor.decide(fleet.nowMillis, fleet.gate.getConditions(), 1).stream()
+                            .anyMatch(step -> step.getRollbacksCount() > 0);
+        }
+
+        assertThat(rolledBack).isEqualTo(!shared);
+    }
+
     @Test
     void rollsBackIfNoRobotObeysTheProbe() {
         fleet.switchSeconds = 3600;

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -210,6 +211,57 @@ class UntestedStageTest {
         fleet.start(createValueSpec(createStage(0.25)));
         fleet.runUntil(this::hasPassedFirstStage, Duration.ofHours(hours));
         assertThat(fleet.gate.getSaved().stageIndex()).isEqualTo(expectedStageIndex);
+    }
+
+    /** The value is too rare for the probe to tell the canaries' own level from the candidate's. */
+    @ParameterizedTest
+    @CsvSource({"1, 300, 86400, 12", "12, 125, 36000, 24"})
+    void namesAndPagesAHoldForARareValueBeyondItsLimit(
+            int robotStride, long offsetSeconds, long periodSeconds, int hours) {
+        fleet.importHistory(age -> 1);
+        fleet.start(createValueSpec(createStage(0.25)));
+        List<Integer> canaryIds = fleet.listCandidateCohortIds();
+        fleet.setBehavior(robot -> {
+            if (robot.robotId % robotStride == 0
+                    && (fleet.nowMillis / 1000 + offsetSeconds * robot.robotId) % periodSeconds == 0) {
+                robot.cycleTime = canaryIds.contains(robot.cohort.id()) ? 50 : 1;
+            }
+        });
+        fleet.gate.setAdvanceAllowed(false);
+
+        fleet.runFor(Duration.ofHours(hours));
+
+        assertThat(fleet.gate.listHolds())
+                .singleElement()
+                .satisfies(
+                        hold -> assertThat(hold.getMessage()).contains("cycle_time", "beyond the limit", "override"));
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_ALARM))
+                .anyMatch(notice -> notice.getMessage().contains("beyond the limit"));
+    }
+
+    /** The pilot's cycle time rises on both models until a probe starts, which clears it. */
+    @ParameterizedTest
+    @ValueSource(doubles = {1, 0.6})
+    void probeOfOneMetricPassesAnotherOnlyIfThatIsWithinItsLimit(double throughputFactor) {
+        fleet.importHistory(age -> 1);
+        Consumer<RobotSecond> behavior = robot -> {
+            robot.cycleTime = 1;
+            robot.hourlyPickCount *= robot.onCandidate ? throughputFactor : 1;
+        };
+        fleet.setBehavior(behavior);
+        fleet.start(createValueSpec(createPilotStage()));
+        fleet.setBehavior(behavior.andThen(robot -> robot.cycleTime *= robot.cohort.siteId() == 0 ? 5 : 1));
+        fleet.awaitNotice(GateStep.Notice.Kind.KIND_PROBE_STARTED, Duration.ofMinutes(1));
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED))
+                .singleElement()
+                .satisfies(notice ->
+                        assertThat(notice.getEvidence().getMetricName()).isEqualTo("cycle_time"));
+        fleet.setBehavior(behavior);
+
+        fleet.runUntil(() -> hasPassedFirstStage() || fleet.gate.hasEnded(), Duration.ofHours(1));
+
+        assertThat(hasPassedFirstStage()).isEqualTo(throughputFactor == 1);
+        assertThat(fleet.listRollbacks()).hasSize(throughputFactor == 1 ? 0 : 1);
     }
 
     /** Only the candidate sends the value, or the robots of the pilot site lack its sensor. */

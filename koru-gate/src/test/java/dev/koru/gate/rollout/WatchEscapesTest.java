@@ -3,21 +3,22 @@ package dev.koru.gate.rollout;
 import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static dev.koru.gate.rollout.SimulatedFleet.multiplyTakeovers;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.gate.count.FleetCounts;
+import dev.koru.gate.design.GateCohort;
+import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
 import dev.koru.protocol.wire.GateStep.Notice.Kind;
+import dev.koru.protocol.wire.Scope;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Harm after the promotion that is small, builds up slowly, or coincides with a probe. */
 class WatchEscapesTest {
@@ -39,18 +40,70 @@ class WatchEscapesTest {
         assertThat(fleet.awaitRollback(Duration.ofHours(6)).getCohortIdsList()).isEmpty();
     }
 
-    /** An import that extends the watch replaces the gate in the same way. Without that, the rise is rolled back. */
     @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void rollsBackARiseOfAHalfAlthoughTheGateIsRecreatedEveryTenMinutes() {
+    void rollsBackARiseOfAHalfAlthoughImportsExtendTheWatch() {
         fleet.setBehavior(multiplyTakeovers(1.5, robot -> true));
 
-        for (int minutes = 0; minutes < 360 && fleet.listRollbacks().isEmpty(); minutes += 10) {
-            fleet.gate.failOver();
-            fleet.runUntil(() -> !fleet.listRollbacks().isEmpty(), Duration.ofMinutes(10));
-        }
+        runWithImports(Duration.ofMinutes(10), Duration.ofHours(6));
 
-        assertAll(() -> assertThat(fleet.listRollbacks()).isNotEmpty());
+        assertThat(fleet.listRollbacks())
+                .singleElement()
+                .satisfies(rollback -> assertThat(rollback.getCohortIdsList()).isEmpty());
+    }
+
+    @Test
+    void rollsBackASiteThatWorksHalfOfTheTimeAlthoughImportsExtendTheWatch() {
+        fleet.runFor(Duration.ofMinutes(20));
+        fleet.setBehavior(robot -> robot.working &= robot.cohort.siteId() != 1
+                || !robot.onCandidate
+                || (fleet.nowMillis / 1000 + 5L * robot.robotId) % 60 < 30);
+
+        runWithImports(Duration.ofMinutes(15), Duration.ofHours(7));
+
+        assertThat(fleet.listRollbacks().stream().flatMap(rollback -> rollback.getCohortIdsList().stream()))
+                .containsExactlyElementsOf(SITE_COHORT_IDS);
+    }
+
+    @Test
+    void probesALossOfEveryLinkAlthoughImportsExtendTheWatch() {
+        fleet.setBehavior(robot -> robot.reporting = false);
+
+        runWithImports(Duration.ofMinutes(4), Duration.ofMinutes(16));
+
+        assertThat(fleet.listNotices(Kind.KIND_ALARM))
+                .anyMatch(notice -> notice.getMessage().contains("silent for 10 minutes"));
+    }
+
+    /** An import must not count the events of a window without its working time. */
+    @Test
+    void importsStartNoProbeOfAGoodModel() {
+        runWithImports(Duration.ofSeconds(210), Duration.ofHours(2));
+
+        assertThat(listProbeStarts("takeover")).isEmpty();
+        assertThat(listProbeStarts("pick_failure")).isEmpty();
+    }
+
+    /** The smallest bet of a local probe is x3, against which x2 looks like no harm. */
+    @Test
+    void probeOfTheOnlySiteDoesNotClearADoubledRate() {
+        List<GateStep.Notice> siteNotices = LongStream.range(0, 20)
+                .mapToObj(seed -> {
+                    SimulatedFleet site = new SimulatedFleet(1, seed);
+                    site.hourlyTakeoverCount = 1;
+                    site.importHistory(age -> 1);
+                    site.startWatch(createSpec());
+                    site.setBehavior(multiplyTakeovers(2));
+                    site.runUntil(site.gate::hasEnded, Duration.ofHours(8));
+                    return site.steps;
+                })
+                .flatMap(steps -> steps.stream().flatMap(step -> step.getNoticesList().stream()))
+                .filter(notice -> notice.getEvidence().getScope().getKind() == Scope.Kind.KIND_SITE)
+                .toList();
+
+        assertThat(siteNotices)
+                .map(GateStep.Notice::getKind)
+                .contains(Kind.KIND_PROBE_STARTED)
+                .doesNotContain(Kind.KIND_PROBE_CLEARED);
     }
 
     @Test
@@ -137,6 +190,44 @@ class WatchEscapesTest {
         assertThat(fleet.listCandidateCohortIds()).doesNotContainAnyElementsOf(SITE_COHORT_IDS);
     }
 
+    /** The value triples on both models, and then stops, so that its probe waits for an hour. */
+    @ParameterizedTest
+    @ValueSource(doubles = {15, 900})
+    void incidentsTakeTheirCohortsFromAProbeOfAMeasuredValue(double factor) {
+        SimulatedFleet measured = new SimulatedFleet(6, 4);
+        measured.importHistory(age -> 1);
+        measured.setBehavior(robot -> robot.cycleTime = 1);
+        measured.startWatch(createSpec().addAllMetrics(BuiltInMetrics.ALL).addMetrics(SimulatedFleet.CYCLE_TIME));
+        measured.setBehavior(robot -> robot.cycleTime = 3);
+        measured.awaitNotice(Kind.KIND_PROBE_STARTED, Duration.ofMinutes(10));
+        assertThat(measured.listNotices(Kind.KIND_PROBE_STARTED).get(0).getCohortIdsList())
+                .containsAll(SITE_COHORT_IDS);
+
+        measured.setBehavior(multiplyTakeovers(factor, robot -> robot.cohort.siteId() == 1));
+
+        assertThat(measured.runUntil(
+                        () -> measured.listCandidateCohortIds().stream().noneMatch(SITE_COHORT_IDS::contains),
+                        Duration.ofSeconds(factor > 100 ? 30 : 900)))
+                .isTrue();
+        assertThat(measured.listNotices(Kind.KIND_PROBE_STARTED))
+                .anyMatch(notice -> notice.getEvidence().getMetricName().equals("takeover"));
+    }
+
+    @Test
+    void pagesForEachFloodThatNoProbeCanTakeOffTheCandidate() {
+        SimulatedFleet unprobed = new SimulatedFleet(6, 4);
+        unprobed.importHistory(age -> 1);
+        unprobed.startWatch(createSpec().setProbesOff(true));
+        for (int siteId : List.of(0, 1)) {
+            unprobed.steps.clear();
+
+            unprobed.setBehavior(multiplyTakeovers(900, robot -> robot.cohort.siteId() == siteId));
+            unprobed.runFor(Duration.ofSeconds(30));
+
+            assertThat(unprobed.listNotices(Kind.KIND_ALARM)).anyMatch(GateStep.Notice::getPage);
+        }
+    }
+
     @Test
     void newLeaderDoesNotRepeatTheWashoutOfAProbe() {
         FleetCounts counts = new FleetCounts();
@@ -160,6 +251,16 @@ class WatchEscapesTest {
 
         assertThat(step.stream().flatMap(found -> found.getRecordsMap().keySet().stream()))
                 .anyMatch(key -> key.startsWith(Probe.KEY_PREFIX) && Gate.isOriginKey(key));
+    }
+
+    /** Runs until a rollback. Each import adds a cohort at a site of its own, which shifts the indexes of all wider scopes. */
+    private void runWithImports(Duration interval, Duration timeout) {
+        for (int index = 0;
+                index < timeout.dividedBy(interval) && fleet.listRollbacks().isEmpty();
+                index++) {
+            fleet.gate.extendWatch(List.of(new GateCohort(100 + index, 100 + index, "a", "pick", 1)));
+            fleet.runUntil(() -> !fleet.listRollbacks().isEmpty(), interval);
+        }
     }
 
     private List<GateStep.Notice> listProbeStarts(String metricName) {

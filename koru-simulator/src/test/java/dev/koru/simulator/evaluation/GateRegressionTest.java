@@ -28,6 +28,16 @@ class GateRegressionTest {
         assertAtMostEscapes("site-idle", 10, 0);
     }
 
+    @Test
+    void probeOfAnOutageDoesNotHideOtherHarm() {
+        assertThat(SeededTrials.listViolatingSeeds(
+                        "regressions/harm-after-outage",
+                        8,
+                        0,
+                        result -> Objects.requireNonNull(result.harm()).revertSeconds() > 600))
+                .isEmpty();
+    }
+
     /** A probe can take the canaries off the candidate before they have restarted twice. */
     @Test
     void restartLoopIsNearlyAlwaysRolledBackWithinNineMinutes() {

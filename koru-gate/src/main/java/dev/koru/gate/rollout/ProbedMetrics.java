@@ -1,0 +1,40 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.proto.ProbedMetricsRecord;
+
+/** The dense metrics that a probe has tested in the current stage. Its looks repeat their suspicions, which start no second one. */
+final class ProbedMetrics {
+    private static final String KEY = "probed-metrics";
+
+    private ProbedMetrics() {}
+
+    /** Records the end of a probe of a suspicion in a pooled scope. */
+    static void addProbe(RolloutContext context, DenseProbe probe, boolean cleared) {
+        ProbedMetricsRecord.Builder record = readRecord(context).toBuilder()
+                .setStageStartMillis(context.stage.getRecord().getStartMillis());
+        int suspected = probe.state.getMetric();
+        probe.streamTestedMetrics()
+                .filter(metric -> !record.getMetricsList().contains(metric))
+                .forEach(record::addMetrics);
+        if (!cleared && !record.getUndecidedMetricsList().contains(suspected)) {
+            record.addUndecidedMetrics(suspected);
+        }
+        context.records.writeRecord(KEY, record.build());
+    }
+
+    static boolean isProbed(RolloutContext context, int metric) {
+        return readRecord(context).getMetricsList().contains(metric);
+    }
+
+    static boolean isUndecided(RolloutContext context, int metric) {
+        return readRecord(context).getUndecidedMetricsList().contains(metric);
+    }
+
+    private static ProbedMetricsRecord readRecord(RolloutContext context) {
+        return context.records
+                .readRecord(KEY, ProbedMetricsRecord.parser())
+                .filter(record -> record.getStageStartMillis()
+                        == context.stage.getRecord().getStartMillis())
+                .orElseGet(ProbedMetricsRecord::getDefaultInstance);
+    }
+}

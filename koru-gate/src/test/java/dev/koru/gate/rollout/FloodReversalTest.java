@@ -1,0 +1,205 @@
+package dev.koru.gate.rollout;
+
+import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
+import static dev.koru.gate.rollout.SimulatedFleet.multiplyTakeovers;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
+
+import dev.koru.gate.proto.GateSpec;
+import dev.koru.protocol.wire.GateStep;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongToDoubleFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** One cohort of 12 robots, with one takeover per robot-hour, floods because of the candidate or of a local shock. */
+class FloodReversalTest {
+    private static final int SEED_COUNT = 21;
+
+    private record Trial(SimulatedFleet fleet, int cohortId) {
+        static Trial startStage(long seed, GateSpec.Builder spec) {
+            SimulatedFleet fleet = createFleet(seed);
+            fleet.start(spec);
+            return new Trial(fleet, fleet.listCandidateCohortIds().get(1));
+        }
+
+        static Trial startStage(long seed, int onsetSeconds) {
+            Trial trial = startStage(seed, createSpec(0.1, 0.5));
+            trial.fleet.runFor(Duration.ofSeconds(onsetSeconds));
+            return trial;
+        }
+
+        static Trial startWatch(long seed) {
+            SimulatedFleet fleet = createFleet(seed);
+            fleet.startWatch(createSpec());
+            return new Trial(fleet, 7);
+        }
+
+        private static SimulatedFleet createFleet(long seed) {
+            SimulatedFleet fleet = new SimulatedFleet(4, seed);
+            fleet.hourlyTakeoverCount = 1;
+            fleet.importHistory(age -> 1);
+            return fleet;
+        }
+
+        Trial startHarm(double factor) {
+            fleet.setBehavior(multiplyTakeovers(factor, robot -> robot.cohort.id() == cohortId));
+            return this;
+        }
+
+        /** Returns the seconds for which the cohort is assigned the candidate until its rollback, or within two hours. */
+        long measureExposureSeconds() {
+            long seconds = 0;
+            for (int second = 0; second < 7200 && fleet.listRollbacks().isEmpty(); second++) {
+                seconds += fleet.gate.isOnCandidate(cohortId) ? 1 : 0;
+                fleet.runFor(Duration.ofSeconds(1));
+            }
+            return fleet.listRollbacks().isEmpty() ? Long.MAX_VALUE : seconds;
+        }
+
+        /** Returns whether a rise on both models rolls anything back. */
+        boolean isRolledBackByShock(double factor, Duration duration) {
+            fleet.setBehavior(robot -> robot.takeoverFactor = robot.cohort.id() == cohortId ? factor : 1);
+            fleet.runFor(duration);
+            fleet.setBehavior(robot -> {});
+            fleet.runFor(Duration.ofMinutes(15));
+            return !fleet.listRollbacks().isEmpty();
+        }
+
+        /** Gives the cohort's robots x300 for 55 s after each switch to the candidate. */
+        Trial startBadFirstMinute() {
+            fleet.setBehavior(multiplyTakeovers(
+                    300, robot -> robot.cohort.id() == cohortId && robot.secondsSinceAssignment < 55));
+            return this;
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, 0", "300, 120", "600, 0", "600, 120", "1000, 0", "1000, 120", "3600, 120"})
+    void keepsAFloodingCanaryOnTheCandidateForAtMostThirtySecondsInAll(double factor, int onsetSeconds) {
+        double[] seconds = measureSorted(
+                seed -> Trial.startStage(seed, onsetSeconds).startHarm(factor).measureExposureSeconds());
+
+        assertThat(seconds[SEED_COUNT * 3 / 4]).isLessThanOrEqualTo(30);
+        assertThat(seconds[SEED_COUNT - 1]).isLessThanOrEqualTo(120);
+    }
+
+    @Test
+    void exposesACanaryNoLongerToMoreHarm() {
+        List<Double> medians = LongStream.of(30, 100, 300, 1000, 3600)
+                .mapToObj(factor -> measureSorted(seed ->
+                        Trial.startStage(seed, 120).startHarm((double) factor).measureExposureSeconds())[
+                        SEED_COUNT / 2])
+                .toList();
+
+        assertThat(medians).isSortedAccordingTo((first, second) -> Double.compare(second, first));
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {600, 1800})
+    void returnsAPromotedModelToAFloodingCohortForSecondsOnly(double factor) {
+        double[] seconds =
+                measureSorted(seed -> Trial.startWatch(seed).startHarm(factor).measureExposureSeconds());
+
+        assertThat(seconds[SEED_COUNT / 2]).isLessThanOrEqualTo(45);
+    }
+
+    @Test
+    void rollsBackAFloodThatOutlastsASwitchByTwoMinutes() {
+        double[] seconds = measureSorted(seed -> {
+            Trial trial = Trial.startStage(seed, 120);
+            trial.fleet.setBehavior(robot -> robot.takeoverFactor =
+                    robot.cohort.id() == trial.cohortId && (robot.onCandidate || robot.secondsSinceAssignment < 120)
+                            ? 800
+                            : 1);
+            return trial.measureExposureSeconds();
+        });
+
+        assertThat(seconds[SEED_COUNT * 3 / 4]).isLessThanOrEqualTo(30);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, 60", "300, 180", "600, 60", "600, 900"})
+    void keepsAGoodModelAfterAShockThatFloodsACanary(double factor, int seconds) {
+        assertThat(LongStream.range(0, SEED_COUNT)
+                        .filter(seed ->
+                                Trial.startStage(seed, 120).isRolledBackByShock(factor, Duration.ofSeconds(seconds))))
+                .isEmpty();
+    }
+
+    /** The shock ends about when the probe takes the robots off the candidate. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 20, 40})
+    void keepsAPromotedModelAfterAShortShock(int seconds) {
+        assertThat(LongStream.range(0, SEED_COUNT)
+                        .filter(seed -> Trial.startWatch(seed).isRolledBackByShock(1000, Duration.ofSeconds(seconds))))
+                .isEmpty();
+    }
+
+    /** In a busy cohort's usual shock, five incidents fall within seconds now and then, and some of them repeat. */
+    @Test
+    void takesNoClusterOfRepeatingIncidentsForAFlood() {
+        double usualRate = 0.03;
+
+        assertThat(new FloodCounts(10, 5, 8, 12, usualRate, 30).isFlood()).isFalse();
+        assertThat(new FloodCounts(10, 5, 8, 12, usualRate, 30).isSpread()).isFalse();
+        assertThat(new FloodCounts(40, 20, 5, 5, usualRate, 30).isFlood()).isTrue();
+    }
+
+    @Test
+    void keepsAGoodModelThatFloodsDuringItsDeclaredWarmUp() {
+        Trial trial = Trial.startStage(1, createSpec(0.1, 0.5).setWarmUpMillis(60_000))
+                .startBadFirstMinute();
+
+        trial.fleet.runFor(Duration.ofHours(3));
+
+        trial.fleet.assertNoRollback();
+        assertThat(trial.fleet.gate.getSaved().stageIndex()).isPositive();
+    }
+
+    /** Until its robots have left the candidate, it sends the same reports as a model that keeps flooding. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void keepsAGoodModelThatFloodsForAnUndeclaredFirstMinute() {
+        SimulatedFleet fleet = Trial.startStage(1, 0).startBadFirstMinute().fleet;
+
+        boolean cleared = fleet.runUntil(
+                () -> !fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_CLEARED)
+                        .isEmpty(),
+                Duration.ofHours(3));
+
+        assertAll(() -> assertThat(cleared).isTrue(), fleet::assertNoRollback);
+    }
+
+    /** It ends with the probe's switch, as harm does. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void keepsAGoodModelAfterAShockOfTenSeconds() {
+        assertShockRollsNothingBack(600, Duration.ofSeconds(10));
+    }
+
+    /** The rate rule can attribute the first second of such a shock to a class that has another canary. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void keepsAGoodModelAfterAShockOfAnEventPerRobotAndSecond() {
+        assertShockRollsNothingBack(3600, Duration.ofMinutes(3));
+    }
+
+    private static void assertShockRollsNothingBack(double factor, Duration duration) {
+        long[] seeds = LongStream.range(0, SEED_COUNT)
+                .filter(seed -> Trial.startStage(seed, 120).isRolledBackByShock(factor, duration))
+                .toArray();
+
+        assertAll(() -> assertThat(seeds).isEmpty());
+    }
+
+    private static double[] measureSorted(LongToDoubleFunction measurement) {
+        return LongStream.range(0, SEED_COUNT).mapToDouble(measurement).sorted().toArray();
+    }
+}
