@@ -7,8 +7,8 @@
 **Cause.** A gateway rejected an unknown robot without any revocation, and only counted that in a metric.
 
 **Fix.** The gateway first sends the revocations of the cohort that the robot's Hello names. Its heartbeat reports such robots, so the status names one, and a rollback stays unconfirmed while one has its model.
-An agent of an earlier release, a model that no rollout has promoted, and a cohort that the cluster lacks get no revocation before the import. An offline robot stays unknown.
+An agent of an earlier release and a cohort that the cluster lacks get no revocation before the import. An offline robot stays unknown.
 
-**Test.** `RestoreTest.robotThatTheBackupLacksIsReportedAndObeysARollback`.
+**Test.** `RestoreTest.robotThatTheBackupLacksIsReportedAndObeysARollback` and `robotThatTheBackupLacksObeysTheRecallOfABaseline`.
 
 **Cost.** One heartbeat field, which earlier releases ignore.

@@ -191,7 +191,7 @@ public final class Agent {
                     .setBootId(bootId)
                     .setHighestStamp(supervisor.getState().getHighestStamp());
             ModelSlot knownGood = supervisor.getState().getKnownGood();
-            if (knownGood.getRolloutId() != 0) {
+            if (knownGood.hasCohortId()) {
                 hello.getPromotionBuilder()
                         .setStableCohortId(knownGood.getCohortId())
                         .setDigest(knownGood.getDigest())

@@ -333,7 +333,8 @@ final class RobotSession {
     private void acceptPromotion(Hello hello) {
         PromotionReport reported = hello.getPromotion();
         Stamp stamp = hello.getHighestStamp();
-        if (ModelDigests.isValid(reported.getDigest())
+        if (reported.getRolloutId() != 0
+                && ModelDigests.isValid(reported.getDigest())
                 && stamp.getGeneration() < shard.getView().getGeneration()
                 && reported.getStableCohortId()
                         == StableIds.getStableCohortId(

@@ -136,6 +136,24 @@ class RestoreTest {
     }
 
     @Test
+    void robotThatTheBackupLacksObeysTheRecallOfABaseline() throws IOException {
+        runSeconds(20);
+        ControllerState.Builder backup = StateCodec.readState(new ByteArrayInputStream(createBackup())).toBuilder();
+        FleetTable.Builder table = backup.getInventoryBuilder().getTableBuilder();
+        VirtualRobot unlisted = fleet.robots().get(0);
+        table.setRobotNames(
+                table.getRobotNamesList().indexOf(unlisted.getMachine().getName()), "other-robot");
+        restoreBackup(StateCodec.encodeState(backup.build()), false);
+        assertThat(unlisted.isRunning(VirtualModel.INSTALLED.getDigest())).isTrue();
+
+        client.mutate((api, context) ->
+                api.models().recallModel(context, VirtualModel.INSTALLED.getName(), new RecallRequest(null, true)));
+        runSeconds(30);
+
+        assertThat(unlisted.isRunning(VirtualModel.INSTALLED.getDigest())).isFalse();
+    }
+
+    @Test
     void gatewaysReturnRevocationsThatNoRobotHas() throws IOException {
         VirtualModel model = promoteModel();
         byte[] backup = createBackup();
