@@ -12,11 +12,14 @@ import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.ReportQuery;
 import dev.koru.protocol.wire.StoredReport;
 import dev.koru.protocol.wire.StoredReportPage;
+import dev.koru.testkit.Simulation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -74,6 +77,61 @@ class ReportExportTest {
                         sum -> sum.getCounts().getTakeoverCount(),
                         sum -> sum.getMetrics(0).getSum())
                 .containsExactly(tuple("r1", 3L, 9.0));
+    }
+
+    @Test
+    void datesAMoveDuringAnOutageToItsImport() throws IOException {
+        IngestCluster cluster = new IngestCluster(4);
+        cluster.storeReports(TestFleet.createReportFrame(0, 1, 1));
+        cluster.getAssignedNodes().forEach(name -> cluster.getMachine(name).kill());
+        cluster.simulation.runFor(Duration.ofMinutes(1));
+        moveFirstRobot(cluster, Duration.ZERO);
+        cluster.simulation.runFor(Duration.ofMinutes(1));
+        for (String name : cluster.getAssignedNodes()) {
+            cluster.startNode(name);
+        }
+        ReportRow.Builder[] spooled = {TestFleet.createReportFrame(0, 2, 1), TestFleet.createReportFrame(0, 3, 1)};
+        spooled[0].getBlockBuilder().setAgeMillis(90_000);
+        spooled[1].getBlockBuilder().setAgeMillis(30_000);
+
+        cluster.storeReports(spooled);
+
+        assertThat(countReportsByRevision(cluster)).isEqualTo(Map.of("r0", 2L, "r1", 1L));
+    }
+
+    @Test
+    void ignoresAnImportTimeAtWhichTheViewWasCurrent() throws IOException {
+        IngestCluster cluster = new IngestCluster(4);
+        cluster.storeReports(TestFleet.createReportFrame(0, 1, 1));
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        moveFirstRobot(cluster, Duration.ofHours(-1));
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.storeReports(TestFleet.createReportFrame(0, 2, 1));
+
+        assertThat(countReportsByRevision(cluster)).isEqualTo(Map.of("r0", 1L, "r1", 1L));
+    }
+
+    private static void moveFirstRobot(IngestCluster cluster, Duration controllerClockError) {
+        cluster.controller.view.getFleetBuilder().setRobotCohortIds(0, 1);
+        cluster.controller
+                .view
+                .getSettingsBuilder()
+                .setMoveEpochMillis(Simulation.START_TIME
+                        .plusMillis(cluster.simulation.getTimeMillis())
+                        .plus(controllerClockError)
+                        .toEpochMilli());
+        cluster.controller.publishView();
+    }
+
+    private static Map<String, Long> countReportsByRevision(IngestCluster cluster) {
+        StoredReportPage page =
+                cluster.readPage(ReportQuery.newBuilder().setSummed(true).setLimit(1));
+        assertThat(page.getNextPageToken()).isEmpty();
+        return page.getSumsList().stream()
+                .collect(Collectors.groupingBy(
+                        StoredReportPage.Sum::getHardwareRevision,
+                        Collectors.summingLong(sum -> sum.getCounts().getReportCount())));
     }
 
     @Test

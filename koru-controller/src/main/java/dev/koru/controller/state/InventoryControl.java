@@ -33,7 +33,7 @@ final class InventoryControl {
         state.setInventory(state.getInventory().toBuilder()
                 .setTable(StableIds.assignStableIds(state.getInventory().getTable(), previous.getTable())));
         CohortInheritance.assignLineages(state, previous);
-        recordDepartures(state, previous.getTable());
+        recordDepartures(transaction, previous.getTable());
         RolloutReconciler.reconcileRollouts(transaction);
         if (transaction.hasFourthLevel()) {
             new ModelSpread(transaction).recordImport();
@@ -63,7 +63,8 @@ final class InventoryControl {
         state.clearStagedFragments().setInventory(inventory);
     }
 
-    private static void recordDepartures(ControllerState.Builder state, FleetTable previous) {
+    private static void recordDepartures(Transaction transaction, FleetTable previous) {
+        ControllerState.Builder state = transaction.getState();
         FleetTable table = state.getInventory().getTable();
         Departures.Builder departures = Departures.newBuilder().setStamp(state.getStamp());
         for (int robotId = 0; robotId < previous.getRobotCohortIdsCount(); robotId++) {
@@ -74,6 +75,10 @@ final class InventoryControl {
         }
         if (departures.getRobotIdsCount() > 0) {
             state.setInventory(state.getInventory().toBuilder().addDepartures(departures));
+            if (transaction.hasFifthLevel()) {
+                state.setSettings(state.getSettings().toBuilder()
+                        .setMoveEpochMillis(transaction.getOrigin().getEpochMillis()));
+            }
         }
     }
 

@@ -9,6 +9,8 @@ import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.InventoryFragment;
 import dev.koru.protocol.wire.FleetChange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class InventoryControlTest {
     private final StateFixture fixture = new StateFixture();
@@ -23,6 +25,21 @@ class InventoryControlTest {
 
         assertThat(fixture.getState().getInventory().getCohortRobotCountsList()).startsWith(0, 2);
         assertThat(fixture.getState().getStagedFragmentsList()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 0", "5, 1234"})
+    void publishesTheTimeOfTheLastMoveFromLevel5(int featureLevel, long expectedEpochMillis) {
+        StateFixture cluster = new StateFixture(featureLevel);
+        cluster.applyCommand(command -> command.setStageFragment(InventoryFragment.newBuilder()
+                .setChange(FleetChange.newBuilder().addMovedRobotIds(0).addMovedCohortIds(1))));
+
+        cluster.applyCommand(command -> command.setOrigin(
+                        command.getOrigin().toBuilder().setEpochMillis(1234))
+                .setCommitImport(CommitImport.newBuilder().setFragmentCount(1).setExpectedRevision(2)));
+        cluster.addSite("c", "pick");
+
+        assertThat(cluster.getState().getSettings().getMoveEpochMillis()).isEqualTo(expectedEpochMillis);
     }
 
     @Test

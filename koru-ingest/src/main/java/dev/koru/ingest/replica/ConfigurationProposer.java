@@ -7,12 +7,14 @@ import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.ingest.state.RobotQueries;
 import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.Stamp;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,9 @@ final class ConfigurationProposer {
     private final BitSet requestedRobotIds = new BitSet();
 
     private ClusterView appliedView = ClusterView.EMPTY;
+    /** When this replica last knew that the partition had applied the controllers' current view. */
+    private OptionalLong currentViewMillis = OptionalLong.empty();
+
     private boolean proposing;
     private boolean failed;
 
@@ -72,6 +77,11 @@ final class ConfigurationProposer {
         ClusterView view = context.services().controllers().findView().orElse(appliedView);
         PartitionConfiguration applied = log.getState().getConfiguration();
         boolean unchanged = view.stamp().equals(appliedView.stamp()) && requestedRobotIds.isEmpty() && !failed;
+        if (unchanged
+                && view.stamp().getGeneration() > 0
+                && context.services().controllers().isLeaderReachable()) {
+            currentViewMillis = OptionalLong.of(context.eventLoop().getTimeMillis());
+        }
         if (proposing
                 || unchanged
                 || !splitter.matchesTopology(view.topology())
@@ -87,10 +97,24 @@ final class ConfigurationProposer {
             return;
         }
         proposing = true;
+        PartitionConfiguration.Builder change = omitInventory(target, applied).toBuilder();
+        if (view.settings().hasMoveEpochMillis() && hasSameGeneration(view, applied)) {
+            change.setMoveEpochMillis(limitMoveTime(view.settings().getMoveEpochMillis()));
+        }
         log.proposeEntry(PartitionEntry.newBuilder()
-                        .setConfiguration(Compression.compress(
-                                omitInventory(target, applied).toByteString())))
+                        .setConfiguration(Compression.compress(change.build().toByteString())))
                 .whenCompleteAsync((result, failure) -> completeProposal(failure), context.eventLoop());
+    }
+
+    /** A controller whose wall clock is behind must not date a move to a time at which the partition's view was current. */
+    private long limitMoveTime(long moveEpochMillis) {
+        if (currentViewMillis.isEmpty()) {
+            return moveEpochMillis;
+        }
+        long ageMillis = context.eventLoop().getTimeMillis() - currentViewMillis.getAsLong();
+        return Math.max(
+                moveEpochMillis,
+                context.services().context().environment().getWallTime().toEpochMilli() - ageMillis);
     }
 
     private void completeProposal(@Nullable Throwable failure) {
@@ -119,6 +143,9 @@ final class ConfigurationProposer {
         view.rollouts()
                 .getRolloutsList()
                 .forEach(rollout -> configuration.addAllCriticalMetrics(rollout.getCriticalMetricsList()));
+        if (FeatureLevels.hasFifthLevel(view.settings()) && hasSameGeneration(view, applied)) {
+            configuration.addAllReleasedRobots(log.getState().getRobots().listReleasedRobots(view.fleet()));
+        }
         return configuration.build();
     }
 

@@ -40,7 +40,8 @@ public final class CohortResolver {
         return createPeriod(inventory.getSiteNames(cohort.getAttributes().getSiteId()), cohort.getAttributes());
     }
 
-    private static CohortPeriod createPeriod(String siteName, FleetTable.Cohort cohort) {
+    /** Returns a period without an end. */
+    public static CohortPeriod createPeriod(String siteName, FleetTable.Cohort cohort) {
         return CohortPeriod.newBuilder()
                 .setSiteName(siteName)
                 .setHardwareRevision(cohort.getHardwareRevision())
@@ -61,7 +62,10 @@ public final class CohortResolver {
         return Stream.concat(departures.stream(), Stream.of(current))
                 .flatMap(departure -> cohorts.apply(departure.getCohortId()).stream()
                         .map(period -> period.toBuilder()
-                                .setEndEpochMillis(departure.getEpochMillis())
+                                .setEndEpochMillis(
+                                        departure.hasImportEpochMillis()
+                                                ? departure.getImportEpochMillis()
+                                                : departure.getEpochMillis())
                                 .build()))
                 .toList();
     }

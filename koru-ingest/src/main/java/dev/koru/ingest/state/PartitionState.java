@@ -132,7 +132,8 @@ final class PartitionState {
         for (int index = 0; index < snapshot.getRobotCount(); index++) {
             state.robots.restoreRobot(RobotSnapshot.parseFrom(messages.readByteArray()));
         }
-        state.indexInventory(state.configuration.getInventory());
+        state.indexInventory(
+                state.configuration.getInventory(), state.createDepartureTime().build());
         state.indexMetrics();
         if (snapshot.getFeatureLevel() == FeatureLevels.FIRST) {
             CounterConfigurer.configureCounter(state.counter, state.configuration, state.configuration);
@@ -255,7 +256,9 @@ final class PartitionState {
 
     ApplyResult applyConfiguration(PartitionConfiguration change) {
         PartitionConfiguration previous = configuration;
-        PartitionConfiguration.Builder merged = change.toBuilder();
+        PartitionConfiguration.Builder merged =
+                change.toBuilder().clearMoveEpochMillis().clearReleasedRobots();
+        change.getReleasedRobotsList().forEach(this::recordReleasedRobot);
         boolean restored =
                 change.getStamp().getGeneration() != previous.getStamp().getGeneration();
         PartitionInventory inventory = change.hasInventory() ? change.getInventory() : previous.getInventory();
@@ -269,7 +272,11 @@ final class PartitionState {
             List<RobotState> absentRobots = robots.getRobotsWithSlots().stream()
                     .filter(robot -> robot.cohortId == RobotState.NO_COHORT)
                     .toList();
-            indexInventory(change.getInventory());
+            CohortDeparture.Builder departureTime = createDepartureTime();
+            if (change.hasMoveEpochMillis()) {
+                departureTime.setImportEpochMillis(Math.min(epochMillis, change.getMoveEpochMillis()));
+            }
+            indexInventory(change.getInventory(), departureTime.build());
             absentRobots.forEach(this::recordReturn);
             clearCohortsOfRemovedRobots();
         } else {
@@ -282,6 +289,23 @@ final class PartitionState {
         indexMetrics();
         CounterConfigurer.configureCounter(counter, previous, configuration);
         return ApplyResult.APPLIED;
+    }
+
+    private void recordReleasedRobot(PartitionConfiguration.ReleasedRobot released) {
+        robots.findRobot(released.getName())
+                .filter(robot -> SiteCounter.findReleasedSiteId(this, robot).isPresent())
+                .ifPresent(robot -> {
+                    CohortPeriod period = released.getPeriod();
+                    SiteCounter.selectSite(this, robot.slot, period.getSiteName());
+                    if (!period.getTask().isEmpty()) {
+                        robots.getRobotForChange(robot.slot).formerPeriods = Stream.concat(
+                                        robot.formerPeriods.stream(),
+                                        Stream.of(period.toBuilder()
+                                                .setEndEpochMillis(epochMillis)
+                                                .build()))
+                                .toList();
+                    }
+                });
     }
 
     /** A replica that reads a snapshot knows no cohort of a robot that the inventory lacks, so no replica may keep one. */
@@ -359,14 +383,15 @@ final class PartitionState {
                 .collect(Collectors.toMap(MetricDefinition::getName, MetricDefinition::getId));
     }
 
-    private void indexInventory(PartitionInventory inventory) {
+    private CohortDeparture.Builder createDepartureTime() {
         CohortDeparture.Builder departureTime = CohortDeparture.newBuilder().setEpochMillis(epochMillis);
-        if (hasFifthLevel()) {
-            departureTime.setClockMillis(clockMillis);
-        }
+        return hasFifthLevel() ? departureTime.setClockMillis(clockMillis) : departureTime;
+    }
+
+    private void indexInventory(PartitionInventory inventory, CohortDeparture departureTime) {
         robots.assignIds(
                 inventory,
-                departureTime.build(),
+                departureTime,
                 TimeUnit.DAYS.toMillis(configuration.getRetentionDays() + MAX_ARRIVAL_DELAY_DAYS));
         cohortIdsBySite.clear();
         for (PartitionInventory.Cohort cohort : inventory.getCohortsList()) {

@@ -1,5 +1,7 @@
 package dev.koru.ingest.state;
 
+import dev.koru.ingest.proto.CohortPeriod;
+import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.SiteTotals;
 import dev.koru.ingest.segment.CohortResolver;
 import dev.koru.protocol.report.HealthReport;
@@ -54,6 +56,33 @@ public final class RobotQueries {
                 .collect(Collectors.toMap(
                         robot -> robot.name, robot -> new CohortResolver.Moves(robot.formerPeriods, robot.departures)));
         return new CohortResolver(state.configuration.getInventory(), fleet, moves);
+    }
+
+    /** Lists what {@code fleet}, of the configuration's generation, knows of the robots that a split at feature level 2 released. */
+    public List<PartitionConfiguration.ReleasedRobot> listReleasedRobots(FleetTable fleet) {
+        List<PartitionConfiguration.ReleasedRobot> released = new ArrayList<>();
+        for (RobotState robot : state.robots.getIdentifiedRobots()) {
+            SiteCounter.findReleasedSiteId(state, robot).stream()
+                    .mapToObj(siteId -> findReleasedPeriod(fleet, robot.id, siteId))
+                    .flatMap(Optional::stream)
+                    .forEach(period -> released.add(PartitionConfiguration.ReleasedRobot.newBuilder()
+                            .setName(robot.name)
+                            .setPeriod(period)
+                            .build()));
+        }
+        return released;
+    }
+
+    /** A restore can give {@code siteId} to another site, so after one the robot must still be there. */
+    private Optional<CohortPeriod> findReleasedPeriod(FleetTable fleet, int robotId, int siteId) {
+        int cohortId = fleet.getRobotCohortIds(robotId);
+        boolean isAtSite = cohortId >= 0 && fleet.getCohorts(cohortId).getSiteId() == siteId;
+        if (!isAtSite && state.configuration.getStamp().getGeneration() > 1) {
+            return Optional.empty();
+        }
+        return Optional.of(CohortResolver.createPeriod(
+                fleet.getSites(siteId).getName(),
+                isAtSite ? fleet.getCohorts(cohortId) : FleetTable.Cohort.getDefaultInstance()));
     }
 
     public PartitionTotals getTotals(TotalsQuery query) {

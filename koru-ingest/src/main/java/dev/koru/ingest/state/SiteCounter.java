@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -52,6 +53,17 @@ final class SiteCounter {
         if (!siteName.isEmpty() && state.robots.rows.get(robot.slot, RobotRows.Field.STREAM_NUMBER) != 0) {
             selectSite(state, robot.slot, siteName);
         }
+    }
+
+    /** Returns the site of the robot's totals if a split at feature level 2 has removed its name from the partition. */
+    static OptionalInt findReleasedSiteId(PartitionState state, RobotState robot) {
+        int siteId = (int) state.robots.rows.get(robot.slot, RobotRows.Field.STREAM_SITE_ID);
+        return robot.countedSiteName == null
+                        && state.robots.rows.get(robot.slot, RobotRows.Field.STREAM_NUMBER) != 0
+                        && siteId >= 0
+                        && !state.hasSite(siteId)
+                ? OptionalInt.of(siteId)
+                : OptionalInt.empty();
     }
 
     static SiteTotals sumAllSites(PartitionState state, RobotState robot) {

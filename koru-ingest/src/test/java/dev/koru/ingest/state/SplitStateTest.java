@@ -7,6 +7,7 @@ import dev.koru.ingest.ReportRow;
 import dev.koru.ingest.SummaryRow;
 import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.encoding.Compression;
+import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.segment.SegmentSummer;
 import dev.koru.protocol.BuiltInMetrics;
@@ -23,6 +24,7 @@ import dev.koru.protocol.wire.WorstRobots;
 import dev.koru.protocol.wire.WorstRobotsQuery;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -148,6 +150,37 @@ class SplitStateTest {
                                 .build())
                         .getRobotsList())
                 .isEmpty();
+    }
+
+    @Test
+    void reportsFromBeforeASplitAtLevel2KeepTheirSiteAndCohortAfterAMove() throws IOException {
+        TestPartition older = TestPartition.createAtLevel(FeatureLevels.MIN_WRITTEN);
+        older.applyReports(TestFleet.createReportFrame(15, 1, 5));
+        older.applyEntry(PartitionEntry.newBuilder().setSplit(SPLIT));
+        older.featureLevel = FeatureLevels.FIFTH;
+        PartitionConfiguration change = older.stateMachine.getQueries().getConfiguration().toBuilder()
+                .addAllReleasedRobots(older.getRobots().listReleasedRobots(TestFleet.createFleet()))
+                .build();
+
+        older.applyEntry(PartitionEntry.newBuilder().setConfiguration(Compression.compress(change.toByteString())));
+        older.restartFromSnapshot();
+
+        FleetTable moved =
+                TestFleet.createFleet().toBuilder().setRobotCohortIds(15, 0).build();
+        assertThat(older.getRobots().listReleasedRobots(moved)).isEmpty();
+        assertThat(sumReports(older, moved)).containsExactly("site-1/r1/pick");
+        assertThat(Stream.of("site-0", "site-1")
+                        .map(site -> TotalsQuery.newBuilder()
+                                .setSiteName(site)
+                                .addRobotIds(15)
+                                .setRobotLimit(1)
+                                .build())
+                        .map(query -> older.getRobots()
+                                .getTotals(query)
+                                .getRobots(0)
+                                .getCounts()
+                                .getReportCount()))
+                .containsExactly(0L, 5L);
     }
 
     private static List<String> sumReports(TestPartition partition, FleetTable fleet) throws IOException {

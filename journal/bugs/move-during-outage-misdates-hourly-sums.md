@@ -1,0 +1,15 @@
+# A move during a partition's outage was dated to the end of the outage
+
+**Found by** a model tester of the storage part.
+
+**How it showed.** An import gave a robot another task while its partition was down. 61 of its 398 reports preceded the move, but the hourly sums had 384 under the old task.
+
+**Cause.** A partition dated each move to its own configuration entry.
+
+**Fix.** From feature level 5, the view has the time of the last import that moved a robot, and hourly sums use that. The partition's leader raises it to the last time at which its view was current, so a controller's slow wall clock misdates no move in a running partition. The gate, timelines and posted incidents keep the entry's time.
+
+**Open.** Of several such imports in one outage, all get the time of the last. A time for each robot would add to every node's inventory, and was not tried.
+
+**Test.** `ReportExportTest.datesAMoveDuringAnOutageToItsImport` and `ignoresAnImportTimeAtWhichTheViewWasCurrent`, `InventoryControlTest`.
+
+**Cost.** Feature level 5, and 7 bytes for each stored move.
