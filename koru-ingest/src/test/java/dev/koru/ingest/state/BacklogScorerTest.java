@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.gate.count.CohortCounts;
 import dev.koru.gate.count.MetricSums;
+import dev.koru.gate.count.RobotGauge;
 import dev.koru.ingest.ReportRow;
 import dev.koru.ingest.SummaryRow;
 import dev.koru.ingest.TestFleet;
@@ -219,6 +220,11 @@ class BacklogScorerTest {
             }
             if (second <= 40) {
                 partition.applyReports(createBlock(second, List.of(createReport(0, 0)), 0));
+            }
+            if (second >= 53) {
+                assertThat(getCohort().getModel(TestFleet.CANDIDATE_ID).getRobotCount(RobotGauge.SILENT))
+                        .as("silent robots at second %d", second)
+                        .isEqualTo(1);
             }
         }
 
