@@ -51,12 +51,14 @@ final class ModelRuns {
         }
     }
 
-    List<RobotStatusPage.ModelChange> listChanges() {
+    /** The candidate of an agent that ended without a stop lasts up to {@code fallbackDelaySeconds} beyond its last evidence. */
+    List<RobotStatusPage.ModelChange> listChanges(long fallbackDelaySeconds) {
         List<RobotStatusPage.ModelChange> changes = new ArrayList<>();
         for (int index = 0; index < runs.size(); index++) {
             Run run = runs.get(index);
+            long delaySeconds = run.kind == Kind.FALLBACK ? fallbackDelaySeconds : 0;
             long startSeconds = (run.kind == Kind.RESUMED || run.kind == Kind.FALLBACK) && index > 0
-                    ? Math.min(run.firstSeconds, runs.get(index - 1).lastSeconds + 1)
+                    ? Math.min(run.firstSeconds, runs.get(index - 1).lastSeconds + 1 + delaySeconds)
                     : run.firstSeconds;
             if (run.kind != Kind.RETURN) {
                 changes.add(ModelTimeline.createChange(startSeconds, run.modelId, run.cohortId));

@@ -19,7 +19,7 @@ record ModelTimeline(ByteString encoded) {
     static final long MAX_SKEW_SECONDS = 5;
 
     List<RobotStatusPage.ModelChange> listChanges() {
-        return decodeRuns().listChanges();
+        return decodeRuns().listChanges(0);
     }
 
     /** Returns the timeline after {@code edit}. Only feature level 3 can store the result. */
@@ -29,8 +29,9 @@ record ModelTimeline(ByteString encoded) {
         return new ModelTimeline(runs.toStored().toByteString());
     }
 
+    /** Dates an incident. One that cut the robot's power follows the last evidence of its model. */
     Optional<RobotStatusPage.ModelChange> findChangeBefore(long epochMillis) {
-        return listChanges().stream()
+        return decodeRuns().listChanges(MAX_SKEW_SECONDS).stream()
                 .takeWhile(change -> change.getEpochSeconds() <= Math.floorDiv(epochMillis, 1000))
                 .reduce((earlier, later) -> later);
     }

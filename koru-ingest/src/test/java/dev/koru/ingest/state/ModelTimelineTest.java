@@ -364,6 +364,27 @@ class ModelTimelineTest {
         assertThat(listChanges()).endsWith(tuple(10L, CANDIDATE), tuple(lastSecond + 1L, GOOD), tuple(295L, 0L));
     }
 
+    /** The last frame of the canary is from second 50, and it loses its power before the next one. */
+    @ParameterizedTest
+    @CsvSource({"51, true", "55, true", "56, false"})
+    void incidentJustAfterTheLastEvidenceOfAKilledAgentHasTheCandidate(int incidentSecond, boolean expectedCandidate) {
+        sendCanaryStatus(10, false);
+        partition.clockMillis = 50_000;
+        partition.applySummaries(1, TestFleet.createSummaryFrame(0, ++statusSequence, 0));
+        partition.clockMillis = 300_000;
+        partition.applySummaries(
+                1,
+                TestFleet.createSummaryFrame(0, 1, 0)
+                        .setBootId(9)
+                        .setStatus(RobotStatus.newBuilder().setSequence(1).setKnownGoodModelId(GOOD)));
+        IncidentKeyQuery.Builder query = IncidentKeyQuery.newBuilder();
+        query.addIncidentsBuilder().setRobotName("robot-0").setEpochMillis(1_000_000 + 1000L * incidentSecond);
+
+        assertThat(partition.stateMachine.getQueries().describeIncidents(query.build()))
+                .extracting(IncidentContext::getModelId)
+                .containsExactly(expectedCandidate ? CANDIDATE : GOOD);
+    }
+
     @ParameterizedTest
     @CsvSource({"129, 120000, true", "131, 120000, false", "131, 0, true"})
     void incidentOfAnOfflineCanaryHasTheCandidateUntilItsLeaseEnds(
