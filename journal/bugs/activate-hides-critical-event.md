@@ -6,11 +6,14 @@
 
 **Cause.** Reports changed their model only when the hook had exited.
 
-**Fix.** A switch must start by its grant deadline, so reports count under the new model from then. The status still waits for exit code 0.
+**Fix.** Reports count under the new model once the hook has replaced the program: a connection that reported before the hook has closed, and a new one reports.
+The status still waits for exit code 0.
 
-**Rejected.** Doing so for every hook. One that waits for a safe point and then declines would have the old model's work count for the candidate, in attempt after attempt.
-So the rule ends with a hook's first decline. Moving only reports with events would give the candidate events without working time.
+**Test.** `HookSwitchTest.reportsChangeTheirModelOnceTheHookHasReplacedTheProgram`.
 
-**Test.** `HookSwitchTest.switchHasStartedAtItsGrantDeadlineUnlessTheHookDeclinesGrants`.
+**Failed attempt.** Counting reports under the new model from the grant deadline [rolled back good models](hook-restart-counts-against-candidate.md).
+Moving only reports with events would do the same.
 
-**Cost.** The first declined attempt after a start of the agent counts up to `timeout_seconds` of the old model for the candidate. Events that a restart itself causes count for the candidate.
+**Open.** If the reporting connection outlasts the switch, events before the exit of `activate` still count for the old model. An event 3 s into the hook
+can be the old program's stop or the candidate's collision, and the agent sees the same lines in both cases. The expected failure is
+`HookSwitchTest.reportsOfALastingConnectionChangeTheirModelDuringTheHook`.

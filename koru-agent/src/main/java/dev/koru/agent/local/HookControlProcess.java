@@ -74,7 +74,7 @@ public final class HookControlProcess extends LocalControlProcess {
     private final DeadlineTimer retryTimer;
     private final DeadlineTimer watchdogTimer;
     private final DeadlineTimer preloadTimer;
-    private final DeadlineTimer switchStartTimer;
+    private final RestartDetector restartDetector = new RestartDetector();
     private final Duration preloadTimeout;
 
     /** The hooks and the watchdog of the previous agent. Its revert continues until this agent starts a switch. */
@@ -96,9 +96,6 @@ public final class HookControlProcess extends LocalControlProcess {
     private int lateFailureCount;
     private int totalLateFailureCount;
     private long declinedGrantDeadlineMillis = Long.MIN_VALUE;
-
-    /** {@code activate} has declined a grant, so it may still be waiting for a safe point after a grant deadline. */
-    private boolean declinesGrants;
 
     /** The switch to {@link #selectedDigest} has not started. */
     private boolean switchDue = true;
@@ -128,9 +125,6 @@ public final class HookControlProcess extends LocalControlProcess {
         retryTimer = new DeadlineTimer(eventLoop, this::retryFallback);
         watchdogTimer = new DeadlineTimer(eventLoop, this::followAssignment);
         preloadTimer = new DeadlineTimer(eventLoop, this::repeatPreload);
-        switchStartTimer = new DeadlineTimer(
-                eventLoop,
-                () -> Objects.requireNonNull(listener).onSwitchStarted(Objects.requireNonNull(selectedDigest)));
         preloadTimeout =
                 Collections.max(List.of(loadTimeout, hookRunner.getHooks().resolveTimeout()));
     }
@@ -197,6 +191,18 @@ public final class HookControlProcess extends LocalControlProcess {
                     "hooks switch the model, so only report, gap, failed and get_status are accepted");
         }
         reportFailure(failed.digest());
+    }
+
+    @Override
+    void recordReporter(SocketClient client) {
+        if (restartDetector.recordReport(client)) {
+            Objects.requireNonNull(listener).onSwitchStarted(Objects.requireNonNull(selectedDigest));
+        }
+    }
+
+    @Override
+    void onClientClosed(SocketClient client) {
+        restartDetector.recordClose(client);
     }
 
     private void followAssignment() {
@@ -290,9 +296,7 @@ public final class HookControlProcess extends LocalControlProcess {
         long grantMillis = grantDeadlineMillis - eventLoop.getTimeMillis();
         if (granted) {
             variables.put(DEADLINE_VARIABLE, Long.toString(grantDeadlineMillis));
-        }
-        if (granted && !declinesGrants) {
-            switchStartTimer.setDeadline(grantDeadlineMillis);
+            restartDetector.startDetection();
         }
         startHook(hookRunner.getHooks().activate(), variables, exitCode -> {
             if (granted && exitCode == DECLINED_EXIT_CODE) {
@@ -323,7 +327,6 @@ public final class HookControlProcess extends LocalControlProcess {
     }
 
     private void declineGrant(long grantDeadlineMillis) {
-        declinesGrants = true;
         declinedGrantDeadlineMillis = grantDeadlineMillis;
         if (fallbackRunning) {
             selectedDigest = assignment.fallbackDigest();
@@ -361,7 +364,6 @@ public final class HookControlProcess extends LocalControlProcess {
             if (failure.isDeclineCode()) {
                 finishComparison(failure, exitCode == 0);
             } else if (exitCode == failure.exitCode()) {
-                declinesGrants = true;
                 lateFailure = failure.withDeclineCode();
             } else {
                 reportFailure(failure.digest());
@@ -469,7 +471,7 @@ public final class HookControlProcess extends LocalControlProcess {
     private void startHook(List<String> command, Map<String, String> variables, Duration timeout, IntConsumer onExit) {
         execution = hookRunner.startHook(command, variables, timeout, exitCode -> {
             execution = null;
-            switchStartTimer.cancel();
+            restartDetector.stopDetection();
             // The result of a hook is void if the watchdog has acted meanwhile.
             updateWatchdog();
             if (!switchDue) {
@@ -484,7 +486,7 @@ public final class HookControlProcess extends LocalControlProcess {
     }
 
     private void cancelHook() {
-        switchStartTimer.cancel();
+        restartDetector.stopDetection();
         if (pendingCheck != null) {
             pendingCheck.cancel();
             pendingCheck = null;

@@ -48,6 +48,9 @@ public abstract sealed class LocalControlProcess implements ControlProcess
         reportDeadlineMillis = eventLoop.getTimeMillis() + report.intervalMillis() + REPORT_TIMEOUT_MILLIS;
     }
 
+    /** Call it before a report of {@code client} gets its model. */
+    void recordReporter(SocketClient client) {}
+
     /** Handles a request about models, or throws {@link IllegalArgumentException} to refuse it. */
     abstract void handleRequest(SocketClient client, ControlRequest request);
 

@@ -65,6 +65,7 @@ public final class RequestDispatcher {
                 // A summary after the stop signal would make the silence that follows count as evidence.
                 agent.submitBacklog(List.of(healthReport));
             } else {
+                control.recordReporter(client);
                 control.onReport(healthReport);
                 agent.submitReport(
                         healthReport,

@@ -1,10 +1,12 @@
 package dev.koru.agent.daemon;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.agent.FakeCluster;
 import dev.koru.agent.control.ControlProcess;
 import dev.koru.agent.control.ModelAssignment;
+import dev.koru.agent.local.FakeReporter;
 import dev.koru.agent.local.HookControlProcess;
 import dev.koru.agent.local.HookRunner;
 import dev.koru.agent.local.Hooks;
@@ -35,6 +37,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Real hooks and watchdogs. The file {@code running} names the model that the robot runs, or {@code none}. */
 @EnabledOnOs(OS.LINUX)
@@ -216,25 +220,64 @@ class HookSwitchTest implements ControlProcess.Listener {
     }
 
     @Test
-    void switchHasStartedAtItsGrantDeadlineUnlessTheHookDeclinesGrants() throws Exception {
+    void reportsChangeTheirModelOnceTheHookHasReplacedTheProgram() throws Exception {
         runModel("good");
-        writeHook("activate", "[[ $model != new ]] || { touch started; await release; exit 75; }; switch");
-        for (boolean hasDeclined : List.of(false, true)) {
-            Files.deleteIfExists(directory.resolve("started"));
-            Files.deleteIfExists(directory.resolve("release"));
-            events.clear();
-            waitUntil(() -> {
-                runOnLoop(() -> applyAssignment(createPermit("good", 2000, 600_000)));
-                return Files.exists(directory.resolve("started"));
-            });
-            long deadlineMillis = callOnLoop(eventLoop::getTimeMillis) + 2500;
-            waitUntil(() -> callOnLoop(eventLoop::getTimeMillis) > deadlineMillis);
+        FakeReporter previous = new FakeReporter(control);
+        FakeReporter other = new FakeReporter(control);
+        FakeReporter restarted = new FakeReporter(control);
+        runOnLoop(previous::sendReport);
+        startSlowSwitch();
 
-            assertThat(events.contains("started new")).isEqualTo(!hasDeclined);
-            runOnLoop(() -> applyAssignment(createPermit("good", -1, 600_000)));
-            Files.createFile(directory.resolve("release"));
-            waitUntil(() -> events.contains("running good"));
-        }
+        runOnLoop(previous::sendReport);
+        runOnLoop(other::sendReport);
+        runOnLoop(other::close);
+        runOnLoop(previous::sendReport);
+        runOnLoop(previous::close);
+        assertThat(events).doesNotContain("started new");
+
+        runOnLoop(restarted::sendReport);
+        assertThat(events).contains("started new").doesNotContain("running new");
+    }
+
+    @Test
+    void restartAfterADeclinedSwitchChangesNoModel() throws Exception {
+        runModel("good");
+        FakeReporter previous = new FakeReporter(control);
+        runOnLoop(previous::sendReport);
+        startSlowSwitch();
+        events.clear();
+        Files.createFile(directory.resolve("release"));
+        waitUntil(() -> events.contains("running good"));
+
+        runOnLoop(previous::close);
+        runOnLoop(new FakeReporter(control)::sendReport);
+
+        assertThat(events).noneMatch(event -> event.startsWith("started"));
+    }
+
+    /** The hook has switched the model inside the running program, and watches it. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void reportsOfALastingConnectionChangeTheirModelDuringTheHook() throws Exception {
+        runModel("good");
+        FakeReporter reporter = new FakeReporter(control);
+        runOnLoop(reporter::sendReport);
+        startSlowSwitch();
+
+        runOnLoop(reporter::sendReport);
+
+        assertAll(() -> assertThat(events).contains("started new"));
+    }
+
+    /** Returns after the grant deadline. {@code activate} runs until the file {@code release} exists, and then declines. */
+    private void startSlowSwitch() throws Exception {
+        writeHook("activate", "[[ $model != new ]] || { touch started; await release; exit 75; }; switch");
+        waitUntil(() -> {
+            runOnLoop(() -> applyAssignment(createPermit("good", 2000, 600_000)));
+            return Files.exists(directory.resolve("started"));
+        });
+        long deadlineMillis = callOnLoop(eventLoop::getTimeMillis) + 2500;
+        waitUntil(() -> callOnLoop(eventLoop::getTimeMillis) > deadlineMillis);
     }
 
     /** {@code declineExitCode} is the hook's result for an expired deadline, and 0 if it does not check the deadline. */
