@@ -6,7 +6,8 @@
 
 **Cause.** The [earlier fix](parked-robot-undoes-retry.md) covered only an order whose rollout the backup lacks.
 
-**Fix.** An order that a returned view had settled applies only to the cohorts that have revoked its model.
+**Fix.** An order that a returned view had settled omits the cohorts in which another rollout had promoted its model.
+The first rule, which omitted every cohort without a revocation, [lost part of a plain rollback](returned-rollback-allows-baseline.md).
 
 **Test.** `RecoveryControlTest.orderThatALostRetrySupersededKeepsTheRetriedModel`.
 

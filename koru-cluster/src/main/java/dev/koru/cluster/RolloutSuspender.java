@@ -58,8 +58,7 @@ public record RolloutSuspender(Network network, EventLoop eventLoop, Identity op
                                                         "no reachable gateway knows an active rollout named "
                                                                 + rollout))));
         return match.thenCompose(status -> {
-            SuspendRequest request = createRequest(
-                    status.getClusterId(), findRollout(status, rollout).orElseThrow(), reason);
+            SuspendRequest request = createRequest(status, findRollout(status, rollout).orElseThrow(), reason);
             List<NodeAddress> targets = status.getTopology().getNodesList().stream()
                     .filter(Topology.Node::getGateway)
                     .map(node -> new NodeAddress(node.getName(), node.getHost(), node.getBasePort()))
@@ -70,7 +69,8 @@ public record RolloutSuspender(Network network, EventLoop eventLoop, Identity op
     }
 
     /** A gateway of the first release names no digest, and reads only its own form of the order. */
-    private SuspendRequest createRequest(String clusterId, SuspendResponse.Rollout target, String reason) {
+    private SuspendRequest createRequest(SuspendResponse status, SuspendResponse.Rollout target, String reason) {
+        String clusterId = status.getClusterId();
         SuspendRequest.Builder request = SuspendRequest.newBuilder()
                 .addFirstReleaseOrders(Signatures.signSuspendOrder(
                         SuspendOrder.newBuilder()
@@ -80,7 +80,7 @@ public record RolloutSuspender(Network network, EventLoop eventLoop, Identity op
                         operator));
         if (!target.getDigest().isEmpty()) {
             request.addOrders(OrderSignatures.signAsOperator(
-                    RevertOrders.createSuspension(clusterId, target.getDigest(), target.getRolloutId(), reason),
+                    RevertOrders.createSuspension(clusterId, target.getDigest(), target.getRolloutId(), reason, status.getGeneration()),
                     operator));
         }
         return request.build();

@@ -106,6 +106,7 @@ record SuspendService(NodeContext context, ViewKeeper keeper, OrderRelay relay, 
                 .setConnectedRobotCount(sessions.getActiveCount())
                 .setClusterId(context.clusterId())
                 .setTopology(context.directory().getTopology())
+                .setGeneration(keeper.getView().getClusterView().stamp().getGeneration())
                 .build();
     }
 }

@@ -179,10 +179,16 @@ final class GatewayFixture {
         }
     }
 
+    /** Publishes {@code update} as the first view of generation 2. */
+    void publishRestoredUpdate(ViewUpdate.Builder update) {
+        view = update.setStamp(createStamp(1).toBuilder().setGeneration(2)).build();
+        subscriber.send(ControllerResponse.newBuilder().setViewUpdate(view).build());
+        runForMillis(1000);
+    }
+
     /** Publishes the first view of a restore, which has only the canary and its cohort. */
     void publishRestoredView() {
-        view = ViewUpdate.newBuilder()
-                .setStamp(createStamp(1).toBuilder().setGeneration(2))
+        publishRestoredUpdate(ViewUpdate.newBuilder()
                 .setFleet(FleetTable.newBuilder()
                         .addSites(FleetTable.Site.getDefaultInstance())
                         .addCohorts(FleetTable.Cohort.getDefaultInstance())
@@ -190,10 +196,7 @@ final class GatewayFixture {
                         .addRobotCohortIds(0))
                 .setAssignments(Assignments.newBuilder()
                         .addStates(DesiredState.getDefaultInstance())
-                        .addCohortStateIndexes(0))
-                .build();
-        subscriber.send(ControllerResponse.newBuilder().setViewUpdate(view).build());
-        runForMillis(1000);
+                        .addCohortStateIndexes(0)));
     }
 
     void confirmRound(long requestId) {

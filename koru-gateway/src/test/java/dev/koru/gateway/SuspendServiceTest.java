@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -146,6 +147,31 @@ class SuspendServiceTest {
         assertThat(robot.getLastUpdate().getRevertOrdersList())
                 .extracting(RevertOrder::getOrderId)
                 .isEqualTo(authentic ? List.of(ORDER.getOrderId()) : List.of());
+    }
+
+    @Test
+    void commandSuspendsARolloutAgainAfterARestore() {
+        fixture.publishRestoredUpdate(ViewUpdate.newBuilder()
+                .setRevocations(Revocations.newBuilder().addSettledOrderIds(ORDER.getOrderId())));
+        Environment operator = fixture.simulation.addMachine("operator").start();
+
+        fixture.simulation.awaitResult(
+                new RolloutSuspender(
+                                operator.getNetwork(),
+                                operator.createEventLoop("operator"),
+                                GatewayFixture.AUTHORITY.operator())
+                        .suspend(
+                                List.of(new NodeAddress("gateway", "gateway", 0)),
+                                HexFormat.of().toHexDigits(GatewayFixture.ROLLOUT_ID),
+                                "collisions"),
+                Duration.ofSeconds(10));
+        fixture.runForMillis(100);
+
+        assertThat(fixture.connectAgent("canary", Hello.newBuilder())
+                        .getLastUpdate()
+                        .getRevertOrdersList())
+                .extracting(RevertOrder::getRolloutId)
+                .containsExactly(GatewayFixture.ROLLOUT_ID);
     }
 
     @Test

@@ -46,7 +46,10 @@ public final class RevertOrders {
         return 0;
     }
 
-    /** Returns the id of the request that {@code order} describes. It is the same on every node. */
+    /**
+     * Returns the id of the request that {@code order} describes. It is the same on every node. It differs after a restore,
+     * which can bring back a rollout whose earlier order is settled. The first generation keeps the ids of earlier releases.
+     */
     public static long computeId(RevertOrderOrBuilder order) {
         RevertOrder request = RevertOrder.newBuilder()
                 .setDigest(order.getDigest())
@@ -54,17 +57,24 @@ public final class RevertOrders {
                 .addAllStableCohortIds(order.getStableCohortIdsList())
                 .setActor(order.getActor())
                 .setIdempotencyKey(order.getIdempotencyKey())
+                .setGeneration(order.getGeneration() > 1 ? order.getGeneration() : 0)
                 .build();
         return ModelDigests.toModelId(ModelDigests.computeDigest(request.toByteArray())) | 1;
     }
 
-    /** Returns the unsigned order that suspends a rollout. */
+    /** Like the other overload, in the first generation. */
     public static RevertOrder.Builder createSuspension(String clusterId, String digest, long rolloutId, String reason) {
+        return createSuspension(clusterId, digest, rolloutId, reason, 1);
+    }
+
+    /** Returns the unsigned order that suspends a rollout. Only its id has {@code generation}, a field that level 2 lacks. */
+    public static RevertOrder.Builder createSuspension(
+            String clusterId, String digest, long rolloutId, String reason, long generation) {
         RevertOrder.Builder order = RevertOrder.newBuilder()
                 .setClusterId(clusterId)
                 .setDigest(digest)
                 .setRolloutId(rolloutId)
                 .setReason(reason);
-        return order.setOrderId(computeId(order));
+        return order.setOrderId(computeId(order.clone().setGeneration(generation)));
     }
 }

@@ -149,6 +149,9 @@ public final class RecoveryControl {
         if (transaction.hasFourthLevel()) {
             LateRollbacks.applyView(transaction, superseded.getStamp(), assignments, earlierIds);
         }
+        if (transaction.hasFifthLevel()) {
+            ReportedPromotions.recordView(state, superseded, earlierIds);
+        }
     }
 
     /** A fallback that a baseline has resumed from the backup is no later decision, so the rollback removes it too. */

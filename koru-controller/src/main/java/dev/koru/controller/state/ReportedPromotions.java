@@ -5,19 +5,21 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.RolloutRecord;
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.StableIds;
 import dev.koru.protocol.Stamps;
+import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.PromotionReport;
 import dev.koru.protocol.wire.PromotionReports;
 import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.Stamp;
+import dev.koru.protocol.wire.ViewUpdate;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * The promotions that a restore has lost and that robots have reported, at most one per cohort. They assign no model. They
+ * The promotions that a restore has lost and that robots or gateways have reported, at most one per cohort. They assign no model. They
  * only keep an earlier order from undoing the retry that followed it. Needs feature level 5.
  */
 public final class ReportedPromotions {
@@ -38,18 +40,37 @@ public final class ReportedPromotions {
                 .forEach(report -> state.putReportedPromotions(report.getStableCohortId(), report));
     }
 
+    /** Records the promotions of a returned view. {@code earlierIds} has each cohort's id in that view, or -1. */
+    static void recordView(ControllerState.Builder state, ViewUpdate superseded, int[] earlierIds) {
+        PromotionReports.Builder reports = PromotionReports.newBuilder();
+        for (int cohortId = 0; cohortId < earlierIds.length; cohortId++) {
+            DesiredState earlier = earlierIds[cohortId] < 0
+                    ? DesiredState.getDefaultInstance()
+                    : DesiredStates.getState(superseded.getAssignments(), earlierIds[cohortId]);
+            if (earlier.getKnownGoodRolloutId() != 0) {
+                reports.addReportsBuilder()
+                        .setStableCohortId(StableIds.getStableCohortId(state.getInventory().getTable(), cohortId))
+                        .setDigest(earlier.getKnownGood().getDigest())
+                        .setRolloutId(earlier.getKnownGoodRolloutId())
+                        .setStamp(superseded.getStamp());
+            }
+        }
+        recordReports(state, reports.build());
+    }
+
     /** Returns the cohorts that had the model of the rollback {@code order} from another rollout, after the order was issued. */
     static BitSet findRetriedCohorts(ControllerStateOrBuilder state, RevertOrder order) {
-        if (order.getRolloutId() == 0 || order.getIssueIndex() == 0) {
+        if (order.getRolloutId() == 0) {
             return new BitSet();
         }
+        // A suspension has no issue_index, but a returned view that had settled an order follows it.
+        boolean precedesView = state.getRecoveredOrderIdsList().contains(order.getOrderId());
         return Cohorts.toSet(StableIds.findCohortIds(
                 state.getInventory().getTable(),
                 state.getReportedPromotionsMap().values().stream()
                         .filter(report -> report.getDigest().equals(order.getDigest())
                                 && report.getRolloutId() != order.getRolloutId()
-                                && report.getStamp().getGeneration() == order.getGeneration()
-                                && report.getStamp().getIndex() > order.getIssueIndex())
+                                && (precedesView || followsOrder(report.getStamp(), order)))
                         .map(PromotionReport::getStableCohortId)
                         .toList()));
     }
@@ -57,13 +78,6 @@ public final class ReportedPromotions {
     /** Returns {@code rollback} without the retried cohorts of its {@code order}, or empty if it has no others. */
     static Optional<RollBack> omitRetriedCohorts(ControllerState state, RollBack rollback, RevertOrder order) {
         BitSet retried = findRetriedCohorts(state, order);
-        if (FeatureLevels.hasFifthLevel(state.getSettings())
-                && state.getRecoveredOrderIdsList().contains(order.getOrderId())) {
-            // A later view has returned the revocations that remain of this rollback.
-            retried.or(Lineages.findCohorts(
-                    state.getLineages(),
-                    lineage -> !lineage.getRevokedDigestsList().contains(order.getDigest())));
-        }
         if (retried.isEmpty()) {
             return Optional.of(rollback);
         }
@@ -73,6 +87,12 @@ public final class ReportedPromotions {
         return requested.intersects(retried)
                 ? RollbackScope.replaceCohorts(rollback, Cohorts.toList(Cohorts.subtract(requested, retried)))
                 : Optional.of(rollback);
+    }
+
+    private static boolean followsOrder(Stamp stamp, RevertOrder order) {
+        return order.getIssueIndex() != 0
+                && stamp.getGeneration() == order.getGeneration()
+                && stamp.getIndex() > order.getIssueIndex();
     }
 
     private static PromotionReports selectNewReports(ControllerStateOrBuilder state, PromotionReports reports) {
