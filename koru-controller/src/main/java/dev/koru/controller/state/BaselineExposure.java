@@ -3,6 +3,7 @@ package dev.koru.controller.state;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Departures;
 import dev.koru.controller.proto.Lineage;
+import dev.koru.protocol.FeatureLevels;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -44,7 +45,9 @@ public final class BaselineExposure {
         BitSet acceptingIds = Lineages.findCohorts(state.getLineages(), lineage -> lineage.getPromotionsCount() == 0);
         BitSet holderIds = Lineages.findCohorts(state.getLineages(), lineage -> hasPromotion(lineage, digest));
         BitSet managedIds = Lineages.findCohorts(
-                state.getLineages(), lineage -> lineage.getPromotionsCount() + lineage.getRevokedDigestsCount() > 0);
+                state.getLineages(),
+                lineage -> lineage.getPromotionsCount() + lineage.getRevokedDigestsCount() > 0
+                        || (lineage.getClearedPromotionsCount() > 0 && FeatureLevels.hasFifthLevel(state.getSettings())));
         BitSet switchedRobotIds = new BitSet();
         for (Departures departures : state.getInventory().getDeparturesList()) {
             for (int index = 0; index < departures.getRobotIdsCount(); index++) {

@@ -205,6 +205,28 @@ class RolloutRulesTest {
             fixture.cluster.registerModel("v3", false);
             fixture.recallModel(PIPELINE, "v3");
         }
+        restoreBackup();
+
+        assertFails(ErrorCode.FORBIDDEN, "override_tokens", () -> fixture.setBaseline(PIPELINE, "v2", Selector.ALL));
+        fixture.setBaseline(PIPELINE, "v1", Selector.ALL);
+        assertThat(fixture.countRobots("v1")).isEqualTo(400);
+    }
+
+    @Test
+    void baselineDoesNotSwitchTheRobotsThatLeftAClearedHistory() throws IOException {
+        restoreBackup();
+        fixture.importRows(PIPELINE, createRows(400, 1, "lab", "rev-new", "pick"));
+        fixture.importRows(PIPELINE, createRows(0, 60, "lab", "rev-new", "pick"));
+
+        assertFails(
+                ErrorCode.FORBIDDEN,
+                "a baseline that switches 60 robots",
+                () -> fixture.setBaseline(PIPELINE, "v2", selectSite("lab")));
+        fixture.setBaseline(PIPELINE, "v1", selectSite("lab"));
+        assertThat(fixture.countRobots("v1")).isEqualTo(61);
+    }
+
+    private void restoreBackup() throws IOException {
         byte[] backup = fixture.cluster.call(api -> api.cluster().createBackup());
         ControllerCluster.NAMES.forEach(name -> fixture.cluster.getMachine(name).kill());
         Controller.restore(
@@ -213,10 +235,6 @@ class RolloutRulesTest {
                 new ByteArrayInputStream(backup),
                 Instant.EPOCH);
         fixture.cluster.startController("c1");
-
-        assertFails(ErrorCode.FORBIDDEN, "override_tokens", () -> fixture.setBaseline(PIPELINE, "v2", Selector.ALL));
-        fixture.setBaseline(PIPELINE, "v1", Selector.ALL);
-        assertThat(fixture.countRobots("v1")).isEqualTo(400);
     }
 
     @Test
