@@ -28,6 +28,7 @@ final class VirtualRobot implements RobotHost {
     private final Map<Long, Integer> takeoverIntervals;
     private long runningModelId;
     private int diskFaultCount;
+    private boolean startedOnFaultyDisk;
     private boolean reporting = true;
 
     VirtualRobot(Simulation simulation, String name, List<NodeAddress> gateways, Map<Long, Integer> takeoverIntervals) {
@@ -52,7 +53,9 @@ final class VirtualRobot implements RobotHost {
         machine.setHaltHandler(cause -> {
             // Without its state, an agent could assign no model.
             VirtualNode.requireDiskError(
-                    name, cause, robot.hasUnreadState() || (diskFaultCount > 0 && !robot.hasLoadedState()));
+                    name,
+                    cause,
+                    (startedOnFaultyDisk && robot.hasUnreadState()) || (diskFaultCount > 0 && !robot.hasLoadedState()));
             robot.recordCrash();
             simulation.schedule(RESTART_DELAY, this::start);
         });
@@ -104,7 +107,10 @@ final class VirtualRobot implements RobotHost {
         if (!machine.isRunning()) {
             Environment environment = machine.start();
             EventLoop eventLoop = environment.createEventLoop("agent");
-            eventLoop.execute(() -> robot.start(environment, eventLoop));
+            eventLoop.execute(() -> {
+                startedOnFaultyDisk = diskFaultCount > 0;
+                robot.start(environment, eventLoop);
+            });
             eventLoop.schedule(
                     Duration.ofMillis(simulation.getRandom().nextLong(1000)),
                     () -> eventLoop.scheduleRepeating(Duration.ofSeconds(1), this::submitReport));

@@ -70,12 +70,15 @@ record DecidedModels(History history, DecisionLog log, Bounds bounds) implements
     }
 
     /**
-     * Returns whether the robot learned of a move so recently that it may not have downloaded its new cohort's models, and
-     * that cohort can use none of the models that the former one had it store.
+     * Returns whether the robot must leave its model so soon after a move that it may not have downloaded its new cohort's
+     * models, and that cohort can use none of those that it has stored for the former one or has run since.
      */
     private boolean lacksModelAfterMove(RobotTimeline robot, long timeMillis) {
         ReceivedDirective newest = ReceivedDirective.getDefaultInstance();
         Set<Long> storedModelIds = new HashSet<>();
+        Set<Long> revokedModelIds = new HashSet<>();
+        long formerKnownGoodId = 0;
+        long runningModelId = 0;
         long moveMillis = Long.MIN_VALUE;
         for (RobotEvent event : robot.getEvents()) {
             if (event.getTimeMillis() > timeMillis) {
@@ -85,18 +88,28 @@ record DecidedModels(History history, DecisionLog log, Bounds bounds) implements
             if (DecisionLog.getStamp(directive).compareTo(DecisionLog.getStamp(newest)) > 0) {
                 if (newest.hasStamp() && directive.getCohortId() != newest.getCohortId()) {
                     moveMillis = event.getTimeMillis();
+                    formerKnownGoodId = newest.getKnownGoodModelId();
                     storedModelIds = new HashSet<>(newest.getFallbackModelIdsList());
-                    storedModelIds.add(newest.getKnownGoodModelId());
+                    storedModelIds.add(formerKnownGoodId);
+                    revokedModelIds.clear();
                 }
                 newest = directive;
             }
             if (directive.getCohortId() == newest.getCohortId()) {
-                storedModelIds.removeAll(directive.getRevokedModelIdsList());
+                revokedModelIds.addAll(directive.getRevokedModelIdsList());
             }
-            storedModelIds.remove(event.getOrder().getModelId());
+            if (event.hasOrder()) {
+                revokedModelIds.add(event.getOrder().getModelId());
+            }
+            if (event.getSwitchCompletedModelId() != 0) {
+                runningModelId = event.getSwitchCompletedModelId();
+                storedModelIds.add(runningModelId);
+            }
         }
+        storedModelIds.removeAll(revokedModelIds);
         CohortAssignment assignment = log.getAssignment(newest.getCohortId(), DecisionLog.getStamp(newest));
         return moveMillis >= timeMillis - bounds.revertMillis()
+                && (revokedModelIds.contains(runningModelId) || revokedModelIds.contains(formerKnownGoodId))
                 && storedModelIds.stream()
                         .noneMatch(modelId ->
                                 modelId == robot.getHistory().getInstalledModelId() || assignment.isPromoted(modelId));

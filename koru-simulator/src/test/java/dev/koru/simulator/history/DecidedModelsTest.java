@@ -133,6 +133,20 @@ class DecidedModelsTest {
         assertThat(history.findBrokenRules().contains(Rule.ROBOT_STOPPED)).isEqualTo(isViolation);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectsAStopAfterAMoveWithoutARevocationOrWithAModelOfTheNewCohort(boolean hasRunNewModel) {
+        history.addEvent(1_000).setDirective(createDirective(1, 12, 0).setKnownGoodModelId(0x44));
+        history.addEvent(10_000).setDirective(createDirective(1, 13, 0).setCohortId(COHORT_ID + 1));
+        if (hasRunNewModel) {
+            history.switchModel(10_500, OLD_MODEL);
+            history.addEvent(10_900).getOrderBuilder().setModelId(0x44);
+        }
+        history.switchModel(11_000, 0);
+
+        assertThat(history.findBrokenRules()).contains(Rule.ROBOT_STOPPED);
+    }
+
     @Test
     void acceptsTheStopOfACrash() {
         history.activateCandidate(100);
