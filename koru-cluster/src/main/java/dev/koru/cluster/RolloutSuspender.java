@@ -58,7 +58,8 @@ public record RolloutSuspender(Network network, EventLoop eventLoop, Identity op
                                                         "no reachable gateway knows an active rollout named "
                                                                 + rollout))));
         return match.thenCompose(status -> {
-            SuspendRequest request = createRequest(status, findRollout(status, rollout).orElseThrow(), reason);
+            SuspendRequest request =
+                    createRequest(status, findRollout(status, rollout).orElseThrow(), reason);
             List<NodeAddress> targets = status.getTopology().getNodesList().stream()
                     .filter(Topology.Node::getGateway)
                     .map(node -> new NodeAddress(node.getName(), node.getHost(), node.getBasePort()))
@@ -80,7 +81,8 @@ public record RolloutSuspender(Network network, EventLoop eventLoop, Identity op
                         operator));
         if (!target.getDigest().isEmpty()) {
             request.addOrders(OrderSignatures.signAsOperator(
-                    RevertOrders.createSuspension(clusterId, target.getDigest(), target.getRolloutId(), reason, status.getGeneration()),
+                    RevertOrders.createSuspension(
+                            clusterId, target.getDigest(), target.getRolloutId(), reason, status.getGeneration()),
                     operator));
         }
         return request.build();

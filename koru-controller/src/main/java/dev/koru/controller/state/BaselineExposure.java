@@ -47,7 +47,8 @@ public final class BaselineExposure {
         BitSet managedIds = Lineages.findCohorts(
                 state.getLineages(),
                 lineage -> lineage.getPromotionsCount() + lineage.getRevokedDigestsCount() > 0
-                        || (lineage.getClearedPromotionsCount() > 0 && FeatureLevels.hasFifthLevel(state.getSettings())));
+                        || (lineage.getClearedPromotionsCount() > 0
+                                && FeatureLevels.hasFifthLevel(state.getSettings())));
         BitSet switchedRobotIds = new BitSet();
         for (Departures departures : state.getInventory().getDeparturesList()) {
             for (int index = 0; index < departures.getRobotIdsCount(); index++) {

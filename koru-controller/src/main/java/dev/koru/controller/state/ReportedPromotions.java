@@ -49,7 +49,8 @@ public final class ReportedPromotions {
                     : DesiredStates.getState(superseded.getAssignments(), earlierIds[cohortId]);
             if (earlier.getKnownGoodRolloutId() != 0) {
                 reports.addReportsBuilder()
-                        .setStableCohortId(StableIds.getStableCohortId(state.getInventory().getTable(), cohortId))
+                        .setStableCohortId(
+                                StableIds.getStableCohortId(state.getInventory().getTable(), cohortId))
                         .setDigest(earlier.getKnownGood().getDigest())
                         .setRolloutId(earlier.getKnownGoodRolloutId())
                         .setStamp(superseded.getStamp());
