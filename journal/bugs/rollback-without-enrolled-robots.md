@@ -6,7 +6,9 @@
 
 **Cause.** [reverting-without-affected-robot](reverting-without-affected-robot.md) waits for an affected robot, and none can connect.
 
-**Fix.** If the controller's log shows that no robot of the rollout's cohorts has enrolled, a gateway with any robot is enough, and the message says so. The log cannot show that after a restore, after 100,000 audit records, or for a simulated fleet, so those still get `outcome_unknown`.
+**Fix.** If the controller's log shows that no robot of the rollout's cohorts, or of others with its model, has enrolled, a gateway with any robot is enough, and the message says so. The log cannot show that after a restore, after 100,000 audit records, or for a simulated fleet, so those still get `outcome_unknown`.
+
+**Failed first.** The first version looked only at the rollout's cohorts. The reproducer of [pilot-robot-counts-as-reverting](pilot-robot-counts-as-reverting.md) then got `reverting` again while a pilot's robot kept the model (`outcomeIsUnknownIfAnEnrolledRobotHasTheModelFromAnotherRollout`).
 
 **Test.** `ReverterTest.anyConnectedRobotIsEvidenceIfNoRobotOfTheRolloutHasEnrolled`, and `outcomeIsUnknownWhileTheOnlyEnrolledCanaryIsNotConnected` for the other side.
 

@@ -11,6 +11,7 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Origin;
 import dev.koru.controller.state.AuditLog;
 import dev.koru.controller.state.Commands;
+import dev.koru.controller.state.Enrollments;
 import dev.koru.controller.state.OrderBuilder;
 import dev.koru.controller.state.OrderControl;
 import dev.koru.controller.state.OrderParts;
@@ -65,7 +66,7 @@ public final class Reverter {
      * The order of one request.
      *
      * @param omissions describes the cohorts of the request that the order leaves out
-     * @param lacksEnrolledRobots tells whether no robot that the order could affect has enrolled
+     * @param lacksEnrolledRobots tells whether no enrolled robot belongs to the rollout, or has its model from elsewhere
      */
     public record IssuedOrder(
             PendingOrder pending, Supplier<List<String>> omissions, BooleanSupplier lacksEnrolledRobots) {}
@@ -214,7 +215,8 @@ public final class Reverter {
                         .map(pending -> new IssuedOrder(
                                 pending,
                                 () -> OrderBuilder.describeOmissions(ordered, command, order),
-                                () -> OrderBuilder.lacksEnrolledRobots(published, command))));
+                                () -> OrderBuilder.lacksEnrolledRobots(published, command)
+                                        && Enrollments.excludesModel(published, order.getDigest()))));
     }
 
     /** Sends an order that exceeds the size limit in parts, and returns the last. A leader saves the request sooner. */

@@ -57,6 +57,11 @@ public final class Enrollments {
                         .noneMatch(cohortId -> cohortId == Cohorts.RETIRED || cohortIds.get(cohortId));
     }
 
+    /** Like {@link #excludesCohorts}, for the cohorts to which any decision assigns {@code digest}. */
+    public static boolean excludesModel(ControllerState state, String digest) {
+        return excludesCohorts(state, DesiredStates.findAssignedCohorts(state, digest));
+    }
+
     /** Returns whether {@code actor} could replace a key that a restore has lost, although only an admin may replace one. */
     public static boolean mayReplaceLostKey(ControllerState state, int robotId, String actor) {
         return state.getStamp().getGeneration() > 1

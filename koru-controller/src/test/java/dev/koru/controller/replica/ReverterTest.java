@@ -153,6 +153,25 @@ class ReverterTest {
     }
 
     @Test
+    void outcomeIsUnknownIfAnEnrolledRobotHasTheModelFromAnotherRollout() {
+        new ScriptedGateway().missesAffectedRobots = true;
+        cluster.await(cluster.requestRollback(leader));
+        cluster.registerModel("v3", false);
+        startAtSite("pilot", "v3", "site-0");
+        promoteRollout("pilot");
+        startAtSite("second", "v3", "site-1");
+        enrollRobot("robot-0");
+        restartAlone(follower);
+
+        assertFails(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "affects",
+                () -> cluster.await(cluster.getApi(follower)
+                        .rollouts()
+                        .rollBack(cluster.createContext(), "second", new RollbackRequest(List.of(), null))));
+    }
+
+    @Test
     void revertingNamesTheCohortsThatKeepTheModel() {
         new ScriptedGateway();
         promoteRollout("release");
@@ -457,9 +476,18 @@ class ReverterTest {
                 .orElseThrow()
                 .id();
         FleetTable fleet = cluster.awaitView().fleet();
+        enrollRobot(fleet.getRobotNames(fleet.getRobotCohortIdsList().indexOf(cohortId)));
+    }
+
+    private void startAtSite(String name, String model, String site) {
+        Selector selector = new Selector(List.of(site), List.of(), List.of());
+        cluster.startRollout(new RolloutSpec(
+                name, model, selector, List.of(ControllerCluster.LAST_STAGE), List.of(), 1L, false, true, List.of()));
+    }
+
+    private void enrollRobot(String robotName) {
         EnrollmentRequest request = new EnrollmentRequest(
-                fleet.getRobotNames(fleet.getRobotCohortIdsList().indexOf(cohortId)),
-                Pem.formatPublicKey(Identity.generateKeyPair().getPublic()));
+                robotName, Pem.formatPublicKey(Identity.generateKeyPair().getPublic()));
         cluster.mutate((api, context) -> api.enrollment().enrollRobot(context, request));
         cluster.runSeconds(1);
     }
