@@ -224,7 +224,11 @@ class WatchEscapesTest {
             unprobed.setBehavior(multiplyTakeovers(900, robot -> robot.cohort.siteId() == siteId));
             unprobed.runFor(Duration.ofSeconds(30));
 
-            assertThat(unprobed.listNotices(Kind.KIND_ALARM)).anyMatch(GateStep.Notice::getPage);
+            assertThat(unprobed.listNotices(Kind.KIND_ALARM))
+                    .filteredOn(notice ->
+                            notice.getPage() && notice.getEvidence().getScope().getKind() == Scope.Kind.KIND_SITE)
+                    .map(notice -> notice.getEvidence().getScope().getId())
+                    .containsOnly(siteId);
         }
     }
 
