@@ -111,6 +111,13 @@ public final class RobotTimeline {
         if (grant != null) {
             cohortIds.add(grant.getDirective().getCohortId());
         }
+        if (resumed) {
+            // The grant of a resumed model can be from before a move.
+            getEvents().subList(0, startIndex).stream()
+                    .flatMap(event -> findDirective(event).stream())
+                    .reduce((earlier, later) -> later)
+                    .ifPresent(directive -> cohortIds.add(directive.getCohortId()));
+        }
         long revertStartMillis = Activation.NEVER;
         long endMillis = Activation.NEVER;
         long promotedMillis = resumed || isKnownGoodGrant(grant) ? start.getTimeMillis() : Activation.NEVER;

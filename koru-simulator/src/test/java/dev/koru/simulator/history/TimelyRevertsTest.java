@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.koru.api.rollout.DecisionKind;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TimelyRevertsTest {
     private final HistoryFixture history = new HistoryFixture();
@@ -14,6 +16,27 @@ class TimelyRevertsTest {
     @BeforeEach
     void activateCandidate() {
         history.activateCandidate(100);
+    }
+
+    /** The robot returns to its promoted model after cohort 7 has rolled that back, and gets no further directive. */
+    @ParameterizedTest
+    @CsvSource({"7, true", "8, false"})
+    void appliesACohortRollbackToAResumedModelOnlyInThatCohort(int cohortId, boolean isOverdue) {
+        history.activateCandidate(100);
+        history.saveDecision(1_000, DecisionKind.PROMOTE, 1, 12);
+        history.receiveGrant(
+                1_000, 1_020, HistoryFixture.createDirective(1, 12, 0).setKnownGoodModelId(HistoryFixture.CANDIDATE));
+        history.addEvent(2_000)
+                .setDirective(HistoryFixture.createDirective(1, 13, 0)
+                        .setCohortId(cohortId)
+                        .setKnownGoodModelId(HistoryFixture.CANDIDATE));
+        history.addEvent(3_000).setAgentRunning(false);
+        history.switchModel(3_000, 0);
+        history.saveDecision(4_000, DecisionKind.COHORT_ROLLBACK, 1, 14);
+        history.addEvent(5_000).setAgentRunning(true);
+        history.switchModel(5_000, HistoryFixture.CANDIDATE);
+
+        assertThat(history.findBrokenRules().contains(Rule.REVERT_OVERDUE)).isEqualTo(isOverdue);
     }
 
     @Test
