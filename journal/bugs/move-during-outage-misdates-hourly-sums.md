@@ -8,7 +8,7 @@
 
 **Fix.** From feature level 5, the view has the time of the last import that moved a robot, and hourly sums use that. The partition's leader raises it to the last time at which its view was current, so a controller's slow wall clock misdates no move in a running partition. The gate, timelines and posted incidents keep the entry's time.
 
-**Open.** Of several such imports in one outage, all get the time of the last. A time for each robot would add to every node's inventory, and was not tried.
+**Open.** Of several such imports in one outage, all get the time of the last. A time for each robot would add to every node's inventory, and was not tried. `ReportExportTest.datesEachOfSeveralImportsDuringAnOutage` shows it.
 
 **Test.** `ReportExportTest.datesAMoveDuringAnOutageToItsImport` and `ignoresAnImportTimeAtWhichTheViewWasCurrent`, `InventoryControlTest`.
 

@@ -2,6 +2,7 @@ package dev.koru.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.protobuf.ByteString;
 import dev.koru.protocol.report.HealthReport;
@@ -23,6 +24,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class ReportExportTest {
     @Test
@@ -81,22 +84,36 @@ class ReportExportTest {
 
     @Test
     void datesAMoveDuringAnOutageToItsImport() throws IOException {
+        assertThat(countReportsAroundAnOutage(false)).isEqualTo(Map.of("r0", 2L, "r1", 1L));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void datesEachOfSeveralImportsDuringAnOutage() throws IOException {
+        Map<String, Long> counts = countReportsAroundAnOutage(true);
+
+        assertAll(() -> assertThat(counts).isEqualTo(Map.of("r0", 2L, "r1", 1L)));
+    }
+
+    /** Robot 0 moves in the middle of an outage of 2 minutes, and spools one report 30 s before its move and one 30 s after it. */
+    private static Map<String, Long> countReportsAroundAnOutage(boolean hasLaterImport) throws IOException {
         IngestCluster cluster = new IngestCluster(4);
         cluster.storeReports(TestFleet.createReportFrame(0, 1, 1));
         cluster.getAssignedNodes().forEach(name -> cluster.getMachine(name).kill());
         cluster.simulation.runFor(Duration.ofMinutes(1));
-        moveFirstRobot(cluster, Duration.ZERO);
+        moveRobot(cluster, 0, Duration.ZERO);
         cluster.simulation.runFor(Duration.ofMinutes(1));
+        if (hasLaterImport) {
+            moveRobot(cluster, 1, Duration.ZERO);
+        }
         for (String name : cluster.getAssignedNodes()) {
             cluster.startNode(name);
         }
         ReportRow.Builder[] spooled = {TestFleet.createReportFrame(0, 2, 1), TestFleet.createReportFrame(0, 3, 1)};
         spooled[0].getBlockBuilder().setAgeMillis(90_000);
         spooled[1].getBlockBuilder().setAgeMillis(30_000);
-
         cluster.storeReports(spooled);
-
-        assertThat(countReportsByRevision(cluster)).isEqualTo(Map.of("r0", 2L, "r1", 1L));
+        return countReportsByRevision(cluster);
     }
 
     @Test
@@ -105,15 +122,15 @@ class ReportExportTest {
         cluster.storeReports(TestFleet.createReportFrame(0, 1, 1));
         cluster.simulation.runFor(Duration.ofSeconds(5));
 
-        moveFirstRobot(cluster, Duration.ofHours(-1));
+        moveRobot(cluster, 0, Duration.ofHours(-1));
         cluster.simulation.runFor(Duration.ofSeconds(5));
         cluster.storeReports(TestFleet.createReportFrame(0, 2, 1));
 
         assertThat(countReportsByRevision(cluster)).isEqualTo(Map.of("r0", 1L, "r1", 1L));
     }
 
-    private static void moveFirstRobot(IngestCluster cluster, Duration controllerClockError) {
-        cluster.controller.view.getFleetBuilder().setRobotCohortIds(0, 1);
+    private static void moveRobot(IngestCluster cluster, int robotId, Duration controllerClockError) {
+        cluster.controller.view.getFleetBuilder().setRobotCohortIds(robotId, 1);
         cluster.controller
                 .view
                 .getSettingsBuilder()
