@@ -11,6 +11,9 @@ import java.util.function.Predicate;
 
 /** What the decisions through one stamp allow in one cohort. It assumes that no two rollouts have the same model. */
 final class CohortAssignment {
+    /** The known-good models that a cohort remembers. */
+    private static final int HISTORY_LENGTH = 8;
+
     private final List<Long> promotedModelIds = new ArrayList<>();
     private final Set<Long> withdrawnModelIds = new HashSet<>();
     private final Set<Long> probedModelIds = new HashSet<>();
@@ -38,6 +41,15 @@ final class CohortAssignment {
     /** Returns whether the model was promoted, and not withdrawn from the cohort. */
     boolean isPromoted(long modelId) {
         return promotedModelIds.contains(modelId) && !withdrawnModelIds.contains(modelId);
+    }
+
+    /** Returns whether the model was installed or is promoted, and later promotions have not pushed it out of the history. */
+    boolean isInHistory(long modelId, long installedModelId) {
+        long laterCount = promotedModelIds.stream()
+                .skip(promotedModelIds.indexOf(modelId) + 1)
+                .filter(this::isPromoted)
+                .count();
+        return (modelId == installedModelId || isPromoted(modelId)) && laterCount < HISTORY_LENGTH;
     }
 
     /** Returns whether both models are promoted in the cohort, and {@code successorId} later than {@code modelId}. */

@@ -111,8 +111,8 @@ record DecidedModels(History history, DecisionLog log, Bounds bounds) implements
         return moveMillis >= timeMillis - bounds.revertMillis()
                 && (revokedModelIds.contains(runningModelId) || revokedModelIds.contains(formerKnownGoodId))
                 && storedModelIds.stream()
-                        .noneMatch(modelId ->
-                                modelId == robot.getHistory().getInstalledModelId() || assignment.isPromoted(modelId));
+                        .noneMatch(modelId -> assignment.isInHistory(
+                                modelId, robot.getHistory().getInstalledModelId()));
     }
 
     /** Returns whether the robot's last request for the model got a timely grant as known-good before {@code timeMillis}. */

@@ -147,6 +147,23 @@ class DecidedModelsTest {
         assertThat(history.findBrokenRules()).contains(Rule.ROBOT_STOPPED);
     }
 
+    @ParameterizedTest
+    @CsvSource({"7, true", "8, false"})
+    void acceptsAStopAfterAMoveIfTheStoredFallbackHasLeftTheHistory(int promotionCount, boolean isViolation) {
+        history.addEvent(1_000)
+                .setDirective(
+                        createDirective(1, 11, 0).setKnownGoodModelId(CANDIDATE).addFallbackModelIds(OLD_MODEL));
+        for (int index = 0; index < promotionCount; index++) {
+            history.saveDecision(2_000, DecisionKind.PROMOTE, 1, 12 + index, COHORT_ID + 1, 0x50 + index);
+        }
+        history.addEvent(10_000)
+                .setDirective(
+                        createDirective(1, 30, 0).setCohortId(COHORT_ID + 1).addRevokedModelIds(CANDIDATE));
+        history.switchModel(10_000, 0);
+
+        assertThat(history.findBrokenRules().contains(Rule.ROBOT_STOPPED)).isEqualTo(isViolation);
+    }
+
     @Test
     void acceptsTheStopOfACrash() {
         history.activateCandidate(100);
