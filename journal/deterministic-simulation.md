@@ -36,5 +36,9 @@ Random search rarely or never finds the fencing mutations, presumably because th
 | A draft of the stricter checker | 27,000 | 266 | It matched a known-good grant to the rollback of another model |
 | `35d1c42` | 104,000 | 0 | The corrected checker, on the draft's seeds and more |
 | `7b0396a` | 13,600 | 0 | After the last fix of the agent and of the checker |
+| `d3df412f` | 1,500 | 14 | With timelines and gate counts. All were bugs of the product: dates in timelines, `robot worst`, and a moved robot under a wrong clock |
+| A draft of `1899d54f` | 2,000 | 7 | Three more bugs of timelines and statuses, one of restores, and two errors of the checker |
+| `0aaa4adb` | 1,600 | 2 | One error of the checker |
+| `f412afe6` | 700 | 0 | No run of 2,000 seeds has passed on one commit since timelines are checked |
 
 A late change made the agent lose a status update, and no seed noticed: the liveness phase asked the robots which model they ran, not the controllers. It now asks both. With that bug, 9 of 30 seeds fail.
