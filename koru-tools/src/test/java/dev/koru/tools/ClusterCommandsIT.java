@@ -109,10 +109,20 @@ class ClusterCommandsIT {
         cluster.runCommand(addition, 0);
         repeatOnEarlierList("node replace spare-1 spare-2 --host 127.0.0.2 --base-port "
                 + spares.get(1).basePort());
+        ClusterDirectory.Description withSpare = cluster.getDirectory().readDescription();
         repeatOnEarlierList("node remove spare-2");
 
         assertThat(cluster.getDirectory().readDescription()).isEqualTo(initial);
         cluster.runCommand("node remove spare-2", ExitCodes.NOT_FOUND);
+
+        cluster.getDirectory()
+                .writeDescription(new ClusterDirectory.Description(
+                        "other-cluster", withSpare.cluster(), withSpare.certificateNames()));
+        try {
+            cluster.runCommand("node remove spare-2", ExitCodes.NOT_FOUND);
+        } finally {
+            cluster.getDirectory().writeDescription(initial);
+        }
     }
 
     /** Runs the command twice, as if the first run had not changed {@code cluster.yaml}. */

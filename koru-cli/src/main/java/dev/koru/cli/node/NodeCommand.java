@@ -19,6 +19,7 @@ import dev.koru.server.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -114,14 +115,15 @@ public final class NodeCommand {
         @Override
         protected void execute(KoruClient client) throws IOException {
             ClusterDirectory directory = new ClusterDirectory(connection.getClusterDirectory());
+            Optional<ClusterDirectory.Description> description =
+                    directory.exists() ? Optional.of(directory.readDescription()) : Optional.empty();
             // An interrupted command leaves a node in cluster.yaml that the cluster does not have.
-            boolean isListed = directory.exists()
-                    && hasNode(directory.readDescription().cluster().nodes(), name);
+            boolean isListed = description.isPresent() && hasNode(description.get().cluster().nodes(), name);
             ClusterStatus status = saveChange(
                     client,
                     () -> client.call(ClusterEndpoints.REMOVE_NODE.forName(name)),
-                    nodes -> isListed && !hasNode(nodes, name));
-            if (directory.exists() && directory.readDescription().clusterId().equals(status.clusterId())) {
+                    nodes -> isListed && !hasNode(nodes, name) && description.orElseThrow().clusterId().equals(client.call(ClusterEndpoints.GET_CLUSTER).clusterId()));
+            if (description.isPresent() && description.get().clusterId().equals(status.clusterId())) {
                 directory.removeNode(name);
             }
             output.printResult(
