@@ -61,7 +61,11 @@ final class RolloutMetrics {
         Optional<List<RolloutStatus>> rollouts = readValue(controller.rollouts().listRollouts());
         rollouts.ifPresent(statuses -> {
             addRollouts(statuses, showsNames ? RolloutStatus::name : RolloutStatus::id);
-            readValue(models.thenCombine(sites, (infos, counts) -> countRecalledRobots(infos, statuses, counts)))
+            Set<String> unconfirmedDigests = statuses.stream()
+                    .filter(rollout -> confirmedRevisions.getOrDefault(rollout.id(), 0L) != rollout.revision())
+                    .map(RolloutStatus::modelDigest)
+                    .collect(Collectors.toSet());
+            readValue(models.thenCombine(sites, (infos, counts) -> countRecalledRobots(infos, unconfirmedDigests, counts)))
                     .ifPresent(count -> addValue("koru.recall.unreverted.robots", Tags.empty(), count));
         });
         List<RobotCounts> counts = readValue(sites).orElse(List.of());
@@ -118,15 +122,13 @@ final class RolloutMetrics {
     }
 
     /**
-     * Counts the robots whose last reported model is recalled. Models that only rollouts have assigned are omitted: their
-     * progress counts those robots, and knows when a lease has expired.
+     * Counts the robots whose last reported model is recalled. It omits {@code unconfirmedDigests}, except baselines:
+     * the progress of their rollouts counts those robots, and knows when a lease has expired.
      */
     private static int countRecalledRobots(
-            List<ModelInfo> models, List<RolloutStatus> rollouts, List<RobotCounts> sites) {
-        Set<String> rolloutDigests =
-                rollouts.stream().map(RolloutStatus::modelDigest).collect(Collectors.toSet());
+            List<ModelInfo> models, Set<String> unconfirmedDigests, List<RobotCounts> sites) {
         Set<String> digests = models.stream()
-                .filter(model -> model.recalled() && (model.baseline() || !rolloutDigests.contains(model.digest())))
+                .filter(model -> model.recalled() && (model.baseline() || !unconfirmedDigests.contains(model.digest())))
                 .map(ModelInfo::digest)
                 .collect(Collectors.toSet());
         return sites.stream()

@@ -84,6 +84,15 @@ class UnrevertedGaugeTest {
     }
 
     @Test
+    void countsRobotsThatKeepARecalledModelAfterAllOfItsRolloutsAreConfirmed() {
+        countsById.clear();
+        models.add(new ModelInfo("m", "d", 1, Instant.EPOCH, "admin", false, true));
+        sites.add(new RobotCounts("bonn", null, null, null, 5, 0, 5, 0, 0, List.of(new ModelCount("m", "d", 5))));
+
+        assertThat(metrics.scrapeMetrics(false)).contains("\nkoru_recall_unreverted_robots 5.0\n");
+    }
+
+    @Test
     void marksTheGaugesAsIncompleteWhileAPartitionIsDown() {
         assertThat(metrics.scrapeMetrics(false)).contains("koru_rollout_gauges_complete 1.0");
 
