@@ -65,7 +65,8 @@ final class RolloutMetrics {
                     .filter(rollout -> confirmedRevisions.getOrDefault(rollout.id(), 0L) != rollout.revision())
                     .map(RolloutStatus::modelDigest)
                     .collect(Collectors.toSet());
-            readValue(models.thenCombine(sites, (infos, counts) -> countRecalledRobots(infos, unconfirmedDigests, counts)))
+            readValue(models.thenCombine(
+                            sites, (infos, counts) -> countRecalledRobots(infos, unconfirmedDigests, counts)))
                     .ifPresent(count -> addValue("koru.recall.unreverted.robots", Tags.empty(), count));
         });
         List<RobotCounts> counts = readValue(sites).orElse(List.of());

@@ -118,11 +118,18 @@ public final class NodeCommand {
             Optional<ClusterDirectory.Description> description =
                     directory.exists() ? Optional.of(directory.readDescription()) : Optional.empty();
             // An interrupted command leaves a node in cluster.yaml that the cluster does not have.
-            boolean isListed = description.isPresent() && hasNode(description.get().cluster().nodes(), name);
+            boolean isListed = description.isPresent()
+                    && hasNode(description.get().cluster().nodes(), name);
             ClusterStatus status = saveChange(
                     client,
                     () -> client.call(ClusterEndpoints.REMOVE_NODE.forName(name)),
-                    nodes -> isListed && !hasNode(nodes, name) && description.orElseThrow().clusterId().equals(client.call(ClusterEndpoints.GET_CLUSTER).clusterId()));
+                    nodes -> isListed
+                            && !hasNode(nodes, name)
+                            && description
+                                    .orElseThrow()
+                                    .clusterId()
+                                    .equals(client.call(ClusterEndpoints.GET_CLUSTER)
+                                            .clusterId()));
             if (description.isPresent() && description.get().clusterId().equals(status.clusterId())) {
                 directory.removeNode(name);
             }

@@ -70,6 +70,22 @@ final class ClearedHistories {
         return Lineages.promoteModel(older, digest, promotions.get(index).getRolloutId());
     }
 
+    /**
+     * Returns {@code resumed} with the revoked baseline that began the history of {@code cleared}, if its promotion has no other
+     * fallback. The rollback of a downgrade keeps that model too, so that the promotion can be rolled back. Needs feature level 5.
+     */
+    static Lineage keepLastFallback(Lineage cleared, Lineage resumed) {
+        if (cleared.getClearedPromotionsCount() == 0
+                || Lineages.getPromotingRolloutId(resumed) == 0
+                || !Lineages.listFallbacks(resumed).isEmpty()) {
+            return resumed;
+        }
+        Lineage.Promotion oldest = cleared.getClearedPromotions(0);
+        return oldest.getRolloutId() == 0 && resumed.getRevokedDigestsList().contains(oldest.getDigest())
+                ? resumed.toBuilder().addPromotions(0, oldest).build()
+                : resumed;
+    }
+
     static Lineage removePromotions(Lineage lineage, Predicate<Lineage.Promotion> filter) {
         return lineage.toBuilder()
                 .clearClearedPromotions()

@@ -30,12 +30,7 @@ final class LateRollbacks {
      */
     static void applyView(Transaction transaction, Stamp stamp, Assignments assignments, int[] earlierIds) {
         ControllerState.Builder state = transaction.getState();
-        Set<Long> laterRolloutIds = state.getDecisionsList().stream()
-                .filter(decision -> decision.getKind() == DecisionRecord.Kind.START
-                        && decision.getStamp().getGeneration() > stamp.getGeneration())
-                .map(decision -> state.getRollouts(decision.getRolloutIndex()).getId())
-                .filter(id -> !state.getInterruptedRolloutIdsList().contains(id))
-                .collect(Collectors.toSet());
+        Set<Long> laterRolloutIds = findLaterRolloutIds(transaction, stamp);
         Map<Integer, BitSet> cohortsByState = new TreeMap<>();
         IntStream.range(0, earlierIds.length)
                 .filter(cohortId -> earlierIds[cohortId] >= 0)
@@ -58,6 +53,21 @@ final class LateRollbacks {
                 break;
             }
         }
+    }
+
+    /**
+     * Returns the rollouts that started in a later generation than that of {@code stamp}. Below feature level 5, it omits those that
+     * a further restore has interrupted.
+     */
+    static Set<Long> findLaterRolloutIds(Transaction transaction, Stamp stamp) {
+        ControllerState.Builder state = transaction.getState();
+        return state.getDecisionsList().stream()
+                .filter(decision -> decision.getKind() == DecisionRecord.Kind.START
+                        && decision.getStamp().getGeneration() > stamp.getGeneration())
+                .filter(decision -> !LostPromotions.isInterrupted(state, state.getRollouts(decision.getRolloutIndex()))
+                        || (transaction.hasFifthLevel() && !LostPromotions.isLostStart(decision)))
+                .map(decision -> state.getRollouts(decision.getRolloutIndex()).getId())
+                .collect(Collectors.toSet());
     }
 
     /** Applies the order of a rollout that the backup lacks. Only a baseline after a restore has a fallback and no rollout. */

@@ -20,6 +20,10 @@ import java.util.stream.Stream;
  * promotes the rollout again.
  */
 final class LostPromotions {
+    /** Saved decisions have this text, and {@link #isLostStart} compares it, so it must not change. */
+    private static final String LOST_START_REASON =
+            "The backup lacks this rollout, which the restored node's own log had.";
+
     private LostPromotions() {}
 
     /** Keeps the gate plans of the rollouts that were active in {@code survivor}, and that the restore has ended. */
@@ -133,6 +137,11 @@ final class LostPromotions {
         return state.getInterruptedRolloutIdsList().contains(rollout.getId());
     }
 
+    /** Returns whether a baseline saved {@code start} for a rollout of an earlier generation. */
+    static boolean isLostStart(DecisionRecord start) {
+        return start.getReason().equals(LOST_START_REASON);
+    }
+
     private static void resumeRollout(Transaction transaction, RolloutRecord rollout, BitSet declared) {
         ControllerState.Builder state = transaction.getState();
         String digest = rollout.getModel().getDigest();
@@ -197,7 +206,7 @@ final class LostPromotions {
                 .addInterruptedRolloutIds(lost.getId())
                 .addRollouts(rollout.setGatePlan(lost.getGatePlan()));
         transaction
-                .withReason("The backup lacks this rollout, which the restored node's own log had.")
+                .withReason(LOST_START_REASON)
                 .saveDecision(state.getRolloutsCount() - 1, rollout, DecisionRecord.Kind.START, new BitSet());
     }
 

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 
 /** Applies the commands of the model registry. */
 final class ModelControl {
@@ -173,26 +174,33 @@ final class ModelControl {
                 BitSet members = Cohorts.subtract(
                         Cohorts.intersect(cohortIds, Rollouts.getMemberCohorts(rollout)),
                         findLastHolders(state, digest));
-                Lineages.changeCohorts(
-                        state,
-                        members::get,
+                resumeHistories(
+                        transaction,
+                        members,
                         lineage -> Lineages.promoteModel(
                                 ClearedHistories.getLastKnownLineage(lineage), digest, rollout.getId()));
                 selected.andNot(members);
                 cohortIds.andNot(members);
             }
             if (rollout.getState() != RolloutRecord.State.PROMOTED) {
-                Lineages.changeCohorts(
-                        state,
-                        cohortIds::get,
+                resumeHistories(
+                        transaction,
+                        cohortIds,
                         lineage -> ClearedHistories.resumeHistory(lineage, digest, rollout.getId()));
                 selected.andNot(cohortIds);
             }
         });
-        Lineages.changeCohorts(state, selected::get, lineage -> ClearedHistories.resumeHistory(lineage, digest, 0));
+        resumeHistories(transaction, selected, lineage -> ClearedHistories.resumeHistory(lineage, digest, 0));
         if (transaction.hasThirdLevel()) {
             RolloutReconciler.reconcileRollouts(transaction);
         }
+    }
+
+    private static void resumeHistories(Transaction transaction, BitSet cohortIds, UnaryOperator<Lineage> resume) {
+        Lineages.changeCohorts(transaction.getState(), cohortIds::get, lineage -> {
+            Lineage resumed = resume.apply(lineage);
+            return transaction.hasFifthLevel() ? ClearedHistories.keepLastFallback(lineage, resumed) : resumed;
+        });
     }
 
     /** Returns the cohorts whose history had {@code digest} before a restore, or may have got it in a lost promotion. */

@@ -136,6 +136,9 @@ public final class RecoveryControl {
         int[] earlierIds = IntStream.range(0, table.getCohortsCount())
                 .map(cohortId -> earlierIdsByName.getOrDefault(Cohorts.getNames(table, cohortId), -1))
                 .toArray();
+        Set<Long> laterRolloutIds = transaction.hasFifthLevel()
+                ? LateRollbacks.findLaterRolloutIds(transaction, superseded.getStamp())
+                : Set.of();
         assignments.getStatesList().stream()
                 .flatMap(desired -> desired.getRevokedDigestsList().stream())
                 .distinct()
@@ -145,13 +148,22 @@ public final class RecoveryControl {
                         cohortId -> earlierIds[cohortId] >= 0
                                 && DesiredStates.getState(assignments, earlierIds[cohortId])
                                         .getRevokedDigestsList()
-                                        .contains(digest)));
+                                        .contains(digest)
+                                && !hasPromotion(
+                                        Lineages.getLineage(state.getLineages(), cohortId), digest, laterRolloutIds)));
         if (transaction.hasFourthLevel()) {
             LateRollbacks.applyView(transaction, superseded.getStamp(), assignments, earlierIds);
         }
         if (transaction.hasFifthLevel()) {
             ReportedPromotions.recordView(state, superseded, earlierIds);
         }
+    }
+
+    /** Returns whether one of {@code rolloutIds} promoted {@code digest} in {@code lineage}, or in its cleared history. */
+    private static boolean hasPromotion(Lineage lineage, String digest, Set<Long> rolloutIds) {
+        return ClearedHistories.getLastKnownLineage(lineage).getPromotionsList().stream()
+                .anyMatch(promotion ->
+                        promotion.getDigest().equals(digest) && rolloutIds.contains(promotion.getRolloutId()));
     }
 
     /** A fallback that a baseline has resumed from the backup is no later decision, so the rollback removes it too. */

@@ -73,7 +73,10 @@ final class RolloutReconciler {
         ControllerState.Builder resumed = transaction.getState().clone();
         boolean isRestore = resumed.getStamp().getGeneration()
                 != transaction.getPreviousState().getStamp().getGeneration();
-        Lineages.changeAllCohorts(resumed, ClearedHistories::getLastKnownLineage);
+        Lineages.changeAllCohorts(resumed, lineage -> {
+            Lineage lastKnown = ClearedHistories.getLastKnownLineage(lineage);
+            return transaction.hasFifthLevel() ? ClearedHistories.keepLastFallback(lineage, lastKnown) : lastKnown;
+        });
         return (isRestore || transaction.hasThirdLevel())
                 && !Rollouts.getRevertibleCohorts(resumed, rollout).isEmpty();
     }

@@ -46,8 +46,9 @@ public final class SigningKeys {
     /** Throws {@link ApiException} if a revoked key signed {@code model}. */
     public static void checkSigner(ControllerState state, ModelManifest model) {
         if (isSignerRevoked(state, model)) {
-            throw ApiException.forbidden("model '%s' is signed with the revoked key '%s'"
-                    .formatted(model.getName(), model.getSigningKey().getName()));
+            throw ApiException.forbidden(
+                    "model '%s' is signed with the revoked key '%s'; register it again with another key"
+                            .formatted(model.getName(), model.getSigningKey().getName()));
         }
     }
 

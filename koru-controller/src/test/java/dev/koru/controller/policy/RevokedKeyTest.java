@@ -33,7 +33,7 @@ class RevokedKeyTest {
         assertThat(fixture.getStatus("release").state()).isEqualTo(RolloutState.PAUSED);
         assertFails(
                 ErrorCode.FORBIDDEN,
-                "revoked key 'build'",
+                "revoked key 'build'; register it again with another key",
                 () -> cluster.mutate((api, context) ->
                         api.rollouts().resumeRollout(context, "release", new PauseRequest(null, null))));
         assertThat(fixture.countRobots("built")).isPositive().isEqualTo(robotCount);

@@ -162,6 +162,51 @@ class ClearedHistoriesTest {
         assertThat(fixture.getDesiredState(7).getRevokedDigestsList()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returnedOrderOfADowngradeKeepsTheLastFallbackAndTheWatch(boolean rolloutErased) {
+        promoteWatchedModel("second", "v2");
+        ControllerState earlierState = fixture.getState();
+        fixture.startRollout("downgrade", "v1", false);
+        RevertOrder order = createOrder("downgrade");
+        restoreBackup(rolloutErased ? earlierState : fixture.getState());
+        saveOrder(order);
+
+        fixture.setBaseline("v2", 0, 1, 2, 3, 4, 5);
+
+        assertThat(Rollouts.isWatched(fixture.getRollout("second"))).isTrue();
+        fixture.rollBack("second");
+        assertThat(fixture.formatSlots(0)).isEqualTo("- v1 []");
+    }
+
+    @Test
+    void baselineKeepsTheRevokedLastFallbackOfTheBackup() {
+        fixture.promoteModel("second", "v2");
+        fixture.promoteModel("downgrade", "v1");
+        fixture.rollBack("downgrade");
+        restoreBackup(fixture.getState());
+
+        fixture.setBaseline("v2", 0, 1, 2, 3, 4, 5);
+
+        assertThat(fixture.getDesiredState(0).getRevokedDigestsList()).containsExactly("v1");
+        fixture.rollBack("second");
+        assertThat(fixture.formatSlots(0)).isEqualTo("- v1 []");
+    }
+
+    @Test
+    void baselineResumesNoRolledBackPromotionAsTheLastFallback() {
+        fixture.promoteModel("second", "v2");
+        fixture.promoteModel("third", "v3");
+        restoreBackup(fixture.getState());
+        fixture.rollBack("second");
+        fixture.recallModel("v1");
+
+        fixture.setBaseline("v3", 0);
+
+        assertThat(Lineages.listFallbacks(Lineages.getLineage(fixture.getState().getLineages(), 0)))
+                .isEmpty();
+    }
+
     @Test
     void rollbackCoversOnlyTargetsAndCohortsThatMayHaveCopiedThePromotion() {
         fixture.startRollout("second", "v2", false, List.of(List.of(0), List.of(1)));
@@ -229,6 +274,15 @@ class ClearedHistoriesTest {
         saveOrder(order);
         assertThat(fixture.getDesiredState(8).getRevokedDigestsList()).isEmpty();
         assertThat(fixture.getDesiredState(9).getRevokedDigestsList()).containsExactly("v3");
+    }
+
+    private void promoteWatchedModel(String rolloutName, String model) {
+        fixture.startRollout(rolloutName, model, false, List.of(List.of(0, 1, 2, 3, 4, 5)));
+        fixture.setState(fixture.getState().toBuilder()
+                .setRollouts(0, fixture.getRollout(rolloutName).toBuilder().setWatchMillis(1000))
+                .build());
+        fixture.advanceRollout(rolloutName);
+        assertThat(Rollouts.isWatched(fixture.getRollout(rolloutName))).isTrue();
     }
 
     private void restoreBackup(ControllerState backup) {

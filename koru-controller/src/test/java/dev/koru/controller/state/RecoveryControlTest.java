@@ -10,6 +10,7 @@ import dev.koru.controller.proto.ChangeAccess;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RollBack;
+import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.StableIds;
@@ -284,6 +285,67 @@ class RecoveryControlTest {
         fixture.setState(recoverView(fixture.getState(), view));
 
         assertThat(fixture.formatSlots(0)).isEqualTo("- v2 [v1]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lateRollbackKeepsALaterRolloutAfterASecondRestore(boolean precedesBaseline) {
+        ControllerState backup = fixture.getState();
+        fixture.promoteModel("release", "v2");
+        fixture.rollBack("release");
+        ViewUpdate view = captureAssignments();
+        fixture.setState(Generations.createRecoveredState(backup, Instant.EPOCH));
+        fixture.setBaseline("v1", 0, 1, 2, 3, 4, 5);
+        fixture.startRollout("again", "v2", false, List.of(List.of(0)));
+        fixture.advanceRollout("again");
+        fixture.setState(Generations.createRecoveredState(fixture.getState(), Instant.EPOCH));
+        if (!precedesBaseline) {
+            fixture.setBaseline("v2", 0);
+        }
+
+        fixture.setState(recoverView(fixture.getState(), view));
+
+        assertThat(fixture.getDesiredState(0).getRevokedDigestsList()).isEmpty();
+        assertThat(fixture.getDesiredState(1).getRevokedDigestsList()).containsExactly("v2");
+        if (precedesBaseline) {
+            fixture.setBaseline("v2", 0);
+        }
+        assertThat(fixture.formatSlots(0)).isEqualTo("- v2 [v1]");
+    }
+
+    /** The baseline saves the start of the lost rollout in a later generation than the view's. */
+    @Test
+    void lateRollbackUndoesALostRolloutAfterASecondRestore() {
+        ControllerState backup = fixture.getState();
+        fixture.startDrawnRollout("release", "v2", false);
+        RolloutRecord lost = fixture.getRollout("release");
+        fixture.rollBack("release");
+        ViewUpdate view = captureAssignments();
+        fixture.setState(Generations.createRecoveredState(
+                backup.toBuilder().addLostRollouts(lost).build(), Instant.EPOCH));
+        fixture.setBaseline("v2", 0);
+        assertThat(fixture.getDesiredState(0).getKnownGoodRolloutId()).isEqualTo(lost.getId());
+        fixture.setState(Generations.createRecoveredState(fixture.getState(), Instant.EPOCH));
+
+        fixture.setState(recoverView(fixture.getState(), view));
+
+        assertThat(fixture.getDesiredState(0).getRevokedDigestsList()).containsExactly("v2");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void rollbackOfAnEarlyStageThatOnlyAViewReturnsPrevailsInAllTargets() {
+        fixture.startRollout("release", "v2", false);
+        ControllerState backup = fixture.getState();
+        fixture.rollBack("release");
+        ViewUpdate view = captureAssignments();
+        fixture.setState(Generations.createRecoveredState(backup, Instant.EPOCH));
+        fixture.setBaseline("v2", 0, 1, 2, 3, 4, 5);
+
+        fixture.setState(recoverView(fixture.getState(), view));
+
+        assertThat(fixture.formatDesiredModels()).startsWith("v1 v1");
+        assertAll(() -> assertThat(fixture.formatDesiredModels()).doesNotContain("v2"));
     }
 
     @Test

@@ -91,6 +91,7 @@ final class ReferenceFleet {
         void resumeHistory(String model, @Nullable Release interrupted, boolean isMember) {
             boolean isPromotion =
                     interrupted != null && isMember && !getLastKnownGood().equals(model);
+            Optional<Entry> revokedBaseline = findRevokedBaseline();
             boolean known = !isPromotion && listLastKnownModels().contains(model);
             history = new ArrayList<>(listLastKnownEntries().stream()
                     .dropWhile(entry -> known && !entry.model.equals(model))
@@ -101,6 +102,15 @@ final class ReferenceFleet {
             if (!known) {
                 pushEntry(new Entry(model, history.isEmpty() && !isPromotion ? null : interrupted));
             }
+            if (listModels().size() == 1 && history.get(0).release != null) {
+                revokedBaseline.ifPresent(history::add);
+            }
+        }
+
+        Optional<Entry> findRevokedBaseline() {
+            return cleared.stream()
+                    .reduce((newer, older) -> older)
+                    .filter(oldest -> oldest.release == null && revoked.contains(oldest.model));
         }
 
         String getKnownGood() {
@@ -116,7 +126,8 @@ final class ReferenceFleet {
         }
 
         boolean canRevertAfterBaseline(Release release) {
-            return listLastKnownModels().size() > 1 && listLastKnownEntries().get(0).release == release;
+            return listLastKnownModels().size() > (findRevokedBaseline().isPresent() ? 0 : 1)
+                    && listLastKnownEntries().get(0).release == release;
         }
 
         void returnToFallback() {
@@ -544,7 +555,9 @@ final class ReferenceFleet {
                 .filter(entry -> !empty.revoked.contains(entry.model)
                         || empty.listModels().contains(entry.model))
                 .forEach(filled.history::add);
-        filled.cleared.addAll(template.cleared);
+        template.cleared.stream()
+                .filter(entry -> !template.revoked.contains(entry.model))
+                .forEach(filled.cleared::add);
         filled.copiedAfterRestore = copied.isPresent() ? template.history.isEmpty() : empty.copiedAfterRestore;
         filled.neverAssigned = copied.isEmpty() && (empty.neverAssigned || !cohorts.contains(empty));
         filled.copiedAfterRestore |= restored && !cohorts.contains(empty) && copied.isEmpty();

@@ -92,7 +92,13 @@ class RestoreHistoryTest {
             List<String> revoked = listRevokedDigests(cohortId);
             Lineage actual = getLineage(state, cohortId);
             if (!actual.getRevokedDigestsList().containsAll(revoked)
-                    || Lineages.listFallbacks(actual).stream().anyMatch(revoked::contains)) {
+                    || Lineages.listFallbacks(actual).stream()
+                            .filter(revoked::contains)
+                            .anyMatch(digest -> !hasKeptBaseline(cohortId)
+                                    || !Lineages.listFallbacks(actual)
+                                            .equals(List.of(getLineage(lost, cohortId)
+                                                    .getPromotions(0)
+                                                    .getDigest())))) {
                 violations.add("cohort " + cohortId + " has lost one of the revocations " + revoked);
             }
         }
@@ -112,8 +118,12 @@ class RestoreHistoryTest {
                     .reduce((earlier, later) -> later)
                     .filter(last -> !last.equals(digest))
                     .isPresent();
+            boolean canReturnToBaseline = hasKeptBaseline(cohortId)
+                    && getLineage(backup, cohortId).getPromotionsList().stream()
+                            .noneMatch(promotion ->
+                                    promotion.getDigest().equals(digest) && promotion.getRolloutId() != rolloutId);
             for (RolloutRecord rollout : state.getRolloutsList()) {
-                if (hasFallback
+                if ((hasFallback || canReturnToBaseline)
                         && rollout.getId() == rolloutId
                         && Rollouts.getMemberCohorts(rollout).get(cohortId)) {
                     String next = getKnownGoodDigest(
@@ -126,6 +136,15 @@ class RestoreHistoryTest {
                     }
                 }
             }
+        }
+
+        /** Returns whether the lost state has the backup's first baseline as a fallback. A rollback keeps it even if it is revoked. */
+        private boolean hasKeptBaseline(int cohortId) {
+            Lineage lineage = getLineage(lost, cohortId);
+            Lineage.Promotion oldest = lineage.getPromotions(0);
+            return oldest.getRolloutId() == 0
+                    && Lineages.listFallbacks(lineage).contains(oldest.getDigest())
+                    && getLineage(backup, cohortId).getPromotionsList().indexOf(oldest) == 0;
         }
 
         private List<String> listRevokedDigests(int cohortId) {
