@@ -84,6 +84,7 @@ final class RolloutGate implements AutoCloseable {
     Optional<WatchExtension> extendWatch() {
         if (copiesChecked
                 || gate == null
+                || gate.isConfirmingGrossHarm()
                 || !Rollouts.isWatched(rollout)
                 || !FeatureLevels.hasThirdLevel(state.getSettings())) {
             return Optional.empty();

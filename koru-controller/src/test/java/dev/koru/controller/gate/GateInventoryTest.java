@@ -20,6 +20,8 @@ import dev.koru.controller.testing.Inventories;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The gate of a rollout whose cohorts change. */
 class GateInventoryTest {
@@ -63,6 +65,33 @@ class GateInventoryTest {
         }
 
         assertThat(listGateActions()).contains("rollout.probe");
+    }
+
+    /** Unless it is {@code shared} by both models, the rise ends 10 s after the import. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void finishesTheConfirmationOfGrossHarmBeforeAnImportExtendsTheWatch(boolean shared) {
+        cluster.startRollout(RolloutSpec.of("release", "v2", List.of(ControllerCluster.LAST_STAGE), 1L));
+        cluster.awaitRelease(status -> status.state() == RolloutState.PROMOTED);
+        cluster.runSeconds(600);
+        int cohortCount = cluster.getReleaseStatus().targetCohortCount();
+        edge.setTakeoverFactors(id -> 18);
+        cluster.runUntil(() -> edge.getDesiredDigest(0).equals(ControllerCluster.getDigest("v1")));
+        InventoryRow renamed = Inventories.createRows(10, 10).get(0);
+
+        importRows(row -> row.equals(renamed)
+                ? new InventoryRow(row.robotId(), row.site(), row.hardwareRevision(), "copy")
+                : row);
+        cluster.runSeconds(10);
+        assertThat(cluster.getReleaseStatus().state()).isEqualTo(RolloutState.PROMOTED);
+        edge.setTakeoverFactors(id -> shared ? 18 : 1);
+        cluster.runSeconds(60);
+
+        assertThat(cluster.getReleaseStatus().state())
+                .isEqualTo(shared ? RolloutState.PROMOTED : RolloutState.ROLLED_BACK);
+        if (shared) {
+            assertThat(cluster.getReleaseStatus().targetCohortCount()).isEqualTo(cohortCount + 1);
+        }
     }
 
     @Test

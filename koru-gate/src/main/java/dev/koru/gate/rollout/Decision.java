@@ -107,7 +107,12 @@ final class Decision {
         }
     }
 
-    void leaveOnOldModel(int[] cohorts, Evidence probeEvidence) {
+    void leaveOnOldModel(int[] cohorts, Alarm suspicion, String message) {
+        leaveOnOldModel(cohorts, evidence.describeAlarm(suspicion), message);
+    }
+
+    void leaveOnOldModel(int[] cohorts, Evidence probeEvidence, String message) {
+        addNotice(GateStep.Notice.Kind.KIND_PROBE_UNDECIDED, Arrays.stream(cohorts), probeEvidence, message);
         revertCohorts(
                 cohorts,
                 GateStep.Rollback.newBuilder().setEvidence(probeEvidence).setUndecided(true));

@@ -68,6 +68,7 @@ final class FloodReversal {
         }
         return Optional.of(new FloodReversal(context, probe, cohorts))
                 .filter(reversal -> reversal.hadFloodBefore(probe.getStartMillis())
+                        || reversal.hadFloodAcrossFirstSwitch()
                         || (!reversal.isOnCandidate()
                                 && reversal.awaitsEnd()
                                 && reversal.hadFloodBefore(reversal.switchMillis)));
@@ -104,8 +105,11 @@ final class FloodReversal {
                     || (hasFewCanaries() && readFlood(switchMillis).isFlood());
             return canDecide && hasEndedWithSwitch() ? Verdict.HARM : Verdict.OPEN;
         }
-        if (hasReturned() || phaseMillis >= Reversal.PHASE_TIMEOUT_MILLIS) {
+        if (hasReturned()) {
             return Verdict.INCONCLUSIVE;
+        }
+        if (phaseMillis >= Reversal.PHASE_TIMEOUT_MILLIS) {
+            return hasFewCanaries() && hasUnsharedOldModelFlood() ? Verdict.LEAVE_ON_OLD_MODEL : Verdict.INCONCLUSIVE;
         }
         return phaseMillis >= Reversal.MIN_WITHDRAWAL_MILLIS && isOldModelQuiet()
                 ? Verdict.ASSIGN_CANDIDATE
@@ -187,6 +191,19 @@ final class FloodReversal {
                 && counts.rawCount() <= MAX_QUIET_RATIO * counts.usualRate() * seconds + QUIET_MARGIN;
     }
 
+    /** Returns whether the flood continues on the old model, but not in the controls of any scope. Random periods would clear it. */
+    private boolean hasUnsharedOldModelFlood() {
+        long nowMillis = context.getTimeMillis();
+        long startMillis = nowMillis - Reversal.MIN_WITHDRAWAL_MILLIS;
+        return readCounts(cohorts, false, startMillis, nowMillis).isSustained()
+                && Arrays.stream(context.layout.getScopes(cohorts[0]))
+                        .mapToObj(scope -> context.streamEligible(scope)
+                                .filter(cohort -> !context.assignments.isCanary(cohort))
+                                .toArray())
+                        .noneMatch(controls -> readCounts(controls, false, startMillis, nowMillis)
+                                .isSustained());
+    }
+
     private boolean isSharedByControls(long startMillis) {
         int[] neighbors = Arrays.stream(cohorts)
                 .map(context.layout::getSite)
@@ -219,6 +236,21 @@ final class FloodReversal {
                                 >= MIN_WIDE_HOURLY_RATE)
                 && (counts.isSpread()
                         || readCounts(cohorts, true, timeMillis - MAX_FLOOD_AGE_MILLIS, timeMillis + SWITCH_MILLIS)
+                                .isSpread());
+    }
+
+    /** A probe can start before a flood has had enough events on the candidate. One that outlasts the switch has them afterwards. */
+    private boolean hadFloodAcrossFirstSwitch() {
+        long startMillis = probe.getStartMillis();
+        FloodCounts before = readFlood(startMillis);
+        if (!hasFewCanaries() || !before.isOverwhelming()) {
+            return false;
+        }
+        FloodCounts later = readCounts(cohorts, false, startMillis + REPEAT_MILLIS, startMillis + 2 * REPEAT_MILLIS);
+        return later.isSustained()
+                && later.getHourlyRatePerRobot() >= FloodCounts.MIN_HOURLY_RATE
+                && (before.isSpread()
+                        || readCounts(cohorts, false, startMillis, startMillis + LOOKBACK_MILLIS)
                                 .isSpread());
     }
 

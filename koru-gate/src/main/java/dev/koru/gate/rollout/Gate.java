@@ -207,6 +207,11 @@ public final class Gate implements AutoCloseable {
         return rollbacks;
     }
 
+    /** Returns whether a rollback awaits its confirmation, which takes up to a minute. The gate of an extended watch would lose it. */
+    public boolean isConfirmingGrossHarm() {
+        return grossHarm.isOpen();
+    }
+
     /** Returns what adds {@code cohorts}, which have the promoted model, to the watch. This gate does not change. */
     public WatchExtension extendWatch(List<GateCohort> cohorts) {
         return WatchExtension.fromCohorts(context.layout, saved, cohorts);

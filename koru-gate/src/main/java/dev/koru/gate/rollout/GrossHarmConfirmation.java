@@ -100,6 +100,10 @@ final class GrossHarmConfirmation {
                 : List.copyOf(alarms.keySet());
     }
 
+    boolean isOpen() {
+        return !alarms.isEmpty() && !hasExpired();
+    }
+
     /** Returns whether this replica has lost its leadership before the verdict. */
     private boolean hasExpired() {
         return context.getTimeMillis() - startMillis > 2 * TIMEOUT_MILLIS;

@@ -163,6 +163,12 @@ final class IncidentProbe extends Probe {
                 decision.actOnAlarm(alarm.get());
                 ClassSuspicion.raiseIfShared(context, state.getScope(), state.getMetric());
             }
+            case LEAVE_ON_OLD_MODEL ->
+                decision.leaveOnOldModel(
+                        cohorts,
+                        Alarm.ofSuspicion(state.getScope(), state.getMetric(), state.getSuspectedRatio(), 1),
+                        "A flood began on the candidate and has lasted on the old model for 30 minutes, so its cohorts stay there."
+                                + " The candidate can be the cause, if its harm outlasts a switch.");
             case INCONCLUSIVE, OPEN -> {}
         }
         return verdict != Reversal.Verdict.INCONCLUSIVE;

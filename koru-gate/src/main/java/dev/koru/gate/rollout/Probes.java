@@ -441,9 +441,7 @@ final class Probes {
     }
 
     private void leaveOnOldModel(Probe probe, int[] cohorts, String message, Decision decision) {
-        Evidence probeEvidence = describeProbe(probe);
-        decision.addNotice(GateStep.Notice.Kind.KIND_PROBE_UNDECIDED, Arrays.stream(cohorts), probeEvidence, message);
-        decision.leaveOnOldModel(cohorts, probeEvidence);
+        decision.leaveOnOldModel(cohorts, describeProbe(probe), message);
     }
 
     private void releaseWaitingCohorts(Decision decision) {

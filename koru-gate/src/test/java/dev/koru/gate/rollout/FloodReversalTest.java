@@ -53,6 +53,16 @@ class FloodReversalTest {
             return this;
         }
 
+        /** Multiplies the takeovers of the cohort on both models, and those of all controls if {@code includesControls}. */
+        Trial startShock(double factor, boolean includesControls) {
+            List<Integer> canaryIds = fleet.listCandidateCohortIds();
+            fleet.setBehavior(robot -> robot.takeoverFactor =
+                    robot.cohort.id() == cohortId || (includesControls && !canaryIds.contains(robot.cohort.id()))
+                            ? factor
+                            : 1);
+            return this;
+        }
+
         /** Returns the seconds for which the cohort is assigned the candidate until its rollback, or within two hours. */
         long measureExposureSeconds() {
             long seconds = 0;
@@ -65,7 +75,7 @@ class FloodReversalTest {
 
         /** Returns whether a rise on both models rolls anything back. */
         boolean isRolledBackByShock(double factor, Duration duration) {
-            fleet.setBehavior(robot -> robot.takeoverFactor = robot.cohort.id() == cohortId ? factor : 1);
+            startShock(factor, false);
             fleet.runFor(duration);
             fleet.setBehavior(robot -> {});
             fleet.runFor(Duration.ofMinutes(15));
@@ -122,6 +132,33 @@ class FloodReversalTest {
         });
 
         assertThat(seconds[SEED_COUNT * 3 / 4]).isLessThanOrEqualTo(30);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {600, 1800})
+    void leavesACanaryOnTheOldModelAndPagesIfItsFloodOutlastsTheSwitchForHours(double factor) {
+        for (int seed = 0; seed < 5; seed++) {
+            Trial trial = Trial.startStage(seed, 120).startShock(factor, false);
+
+            assertThat(trial.measureExposureSeconds()).isLessThanOrEqualTo(30);
+            assertThat(trial.fleet.listRollbacks()).singleElement().satisfies(rollback -> {
+                assertThat(rollback.getUndecided()).isTrue();
+                assertThat(rollback.getCohortIdsList()).containsExactly(trial.cohortId);
+            });
+            assertThat(trial.fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_UNDECIDED))
+                    .anyMatch(GateStep.Notice::getPage);
+        }
+    }
+
+    @Test
+    void leavesNoCanaryOnTheOldModelForAFloodThatSpreadsToItsControls() {
+        Trial trial = Trial.startStage(1, 120).startShock(600, false);
+        trial.fleet.awaitNotice(GateStep.Notice.Kind.KIND_PROBE_STARTED, Duration.ofSeconds(30));
+        trial.fleet.runFor(Duration.ofMinutes(1));
+
+        trial.startShock(600, true).fleet.runFor(Duration.ofMinutes(35));
+
+        trial.fleet.assertNoRollback();
     }
 
     @ParameterizedTest
@@ -189,6 +226,15 @@ class FloodReversalTest {
     @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void keepsAGoodModelAfterAShockOfAnEventPerRobotAndSecond() {
         assertShockRollsNothingBack(3600, Duration.ofMinutes(3));
+    }
+
+    /** The probe finds the same flood on both models, and returns the cohort to the candidate. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void keepsAPromotedModelOffACohortWhoseFloodOutlastsTheSwitchForHours() {
+        long seconds = Trial.startWatch(1).startShock(1800, false).measureExposureSeconds();
+
+        assertAll(() -> assertThat(seconds).isLessThanOrEqualTo(30));
     }
 
     private static void assertShockRollsNothingBack(double factor, Duration duration) {

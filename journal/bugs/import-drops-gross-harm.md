@@ -1,0 +1,15 @@
+# An import cancelled the rollback of gross harm
+
+**Found by** a model tester of the gate's fixes, from the code.
+
+**Symptom.** In a simulated cluster, the takeovers of a promoted model rose x18, and the gate moved the fleet to the old model to confirm that. An import then added one cohort. No rollback followed when the rise ended there, so the probe's random periods had to decide.
+
+**Cause.** A watch that gains cohorts gets a new gate. That [inherits the detectors' scores](import-resets-watch-scores.md), but not the alarm that awaits its confirmation.
+
+**Fix.** The leader extends the watch only after the confirmation.
+
+**Test.** `GateInventoryTest.finishesTheConfirmationOfGrossHarmBeforeAnImportExtendsTheWatch`.
+
+**Cost.** Cohorts that are imported during a confirmation join the watch up to a minute later.
+
+**Remains.** By the code, an import also ends the [reversal of a flood](reversal-repeats-flood.md), whose events are in the old gate. Random periods then decide.
