@@ -10,4 +10,4 @@
 
 **Test.** `UnrevertedGaugeTest.countsRobotsThatKeepARecalledModelAfterAllOfItsRolloutsAreConfirmed`.
 
-**Remains.** A canary that never confirms, such as one that has never connected, keeps the model out of the gauge. `koru robot summary` shows the robots.
+**Remains.** A canary that never confirms, such as one that has never connected, keeps the model out of the gauge. `koru robot summary` shows the robots. `countsRobotsThatKeepARecalledModelWhileACanaryHasNeverConnected` is expected to fail.

@@ -1,6 +1,7 @@
 package dev.koru.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ControllerApi;
@@ -28,6 +29,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class UnrevertedGaugeTest {
     private final List<String> queriedIds = new ArrayList<>();
@@ -90,6 +93,18 @@ class UnrevertedGaugeTest {
         sites.add(new RobotCounts("bonn", null, null, null, 5, 0, 5, 0, 0, List.of(new ModelCount("m", "d", 5))));
 
         assertThat(metrics.scrapeMetrics(false)).contains("\nkoru_recall_unreverted_robots 5.0\n");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void countsRobotsThatKeepARecalledModelWhileACanaryHasNeverConnected() {
+        countsById.put("r0", Map.of("unreverted_count", 1, "expired_lease_count", 1));
+        models.add(new ModelInfo("m", "d", 1, Instant.EPOCH, "admin", false, true));
+        sites.add(new RobotCounts("bonn", null, null, null, 5, 0, 5, 0, 0, List.of(new ModelCount("m", "d", 5))));
+
+        String text = metrics.scrapeMetrics(false);
+
+        assertAll(() -> assertThat(text).doesNotContain("\nkoru_recall_unreverted_robots 0.0\n"));
     }
 
     @Test
