@@ -2,7 +2,7 @@
 
 **Found by** a model tester of the gate's fixes, from the code.
 
-**Symptom.** In a simulated cluster, the takeovers of a promoted model rose x18, and the gate moved the fleet to the old model to confirm that. An import then added one cohort. No rollback followed when the rise ended there, so the probe's random periods had to decide.
+**Symptom.** On real processes, the takeovers of a promoted model rose x16, and the gate moved the fleet to the old model to confirm that. An import then moved one robot to a new cohort. No rollback followed, and 90 s later 8 of the 15 robots ran the model again.
 
 **Cause.** A watch that gains cohorts gets a new gate. That [inherits the detectors' scores](import-resets-watch-scores.md), but not the alarm that awaits its confirmation.
 

@@ -17,7 +17,7 @@ The reversal also recognizes a flood by its events after the switch, if the prob
 
 **Test.** `FloodReversalTest.leavesACanaryOnTheOldModelAndPagesIfItsFloodOutlastsTheSwitchForHours`.
 
-**Cost.** If a fault floods one canary of a good model for about half an hour, an operator must acknowledge it.
+**Cost.** If a fault floods one canary of a good model for about half an hour, an operator must acknowledge it. The stages of 600 drawn good rollouts at 2,000 robots had no rollback and the same pages, with and without the fix (seed 7800001).
 
 **Remains.** Wider stages and the watch still clear such a flood: 10 of 10 trials after the promotion, as with `d3df412f`. The same rule may suit them, but its cost on a large fleet's good rollouts has not been measured.
 `FloodReversalTest.keepsAPromotedModelOffACohortWhoseFloodOutlastsTheSwitchForHours` is an expected failure.
