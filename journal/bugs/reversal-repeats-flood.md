@@ -24,7 +24,8 @@ A suspicion waits for up to 15 s while a flood may be starting, because four eve
 **Cost.** A model that floods a canary only in an undeclared first minute is [rolled back again](bad-first-minute-rolls-back.md), as is one whose canary has a flood of under about 30 s.
 Until the robots have left the candidate, both send the same reports as a lasting flood, so no rule can keep them without exposing the robots to that again.
 The x300 case of `CanaryDetectorTest.keepsAGoodModelWhoseFirstMinuteIsBadInOneCanary` demanded that return. It is now an expected failure in `FloodReversalTest`, beside a test with a declared warm-up.
-At x300 the robots leave the candidate after 14 s instead of 12.
+A shock of 400 incidents per robot-hour in one canary of stage 2 rolled back 7 of 30 good models if it lasted 20 s, against none in `d3df412f`. Neither rolled back at 45 s.
+The fix stays, because the old rule kept robots on a flooding model for minutes. At x300 the robots leave the candidate after 14 s instead of 12.
 
 ## What failed
 
