@@ -22,8 +22,11 @@ public final class FeatureLevels {
     /** Until this level is committed, nodes of levels 2 to 4 may run, so its fields and log rules must stay unused. */
     public static final int FIFTH = 5;
 
+    /** Until this level is committed, nodes of levels 2 to 5 may run, so its fields and log rules must stay unused. */
+    public static final int SIXTH = 6;
+
     /** The highest level that this release can apply. */
-    public static final int MAX_SUPPORTED = FIFTH;
+    public static final int MAX_SUPPORTED = SIXTH;
 
     private FeatureLevels() {}
 
@@ -41,5 +44,9 @@ public final class FeatureLevels {
 
     public static boolean hasFifthLevel(ClusterSettings settings) {
         return getCommittedLevel(settings) >= FIFTH;
+    }
+
+    public static boolean hasSixthLevel(ClusterSettings settings) {
+        return getCommittedLevel(settings) >= SIXTH;
     }
 }

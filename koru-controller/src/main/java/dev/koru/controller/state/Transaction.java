@@ -69,6 +69,10 @@ final class Transaction {
         return FeatureLevels.hasFifthLevel(state.getSettings());
     }
 
+    boolean hasSixthLevel() {
+        return FeatureLevels.hasSixthLevel(state.getSettings());
+    }
+
     /** Returns whether the command saves a revert order, which its issuer has validated. */
     boolean hasRevertOrder() {
         return command.hasRevertOrder();
