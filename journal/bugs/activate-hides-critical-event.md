@@ -6,7 +6,7 @@
 
 **Cause.** Reports changed their model only when the hook had exited.
 
-**Fix.** Reports count under the new model once the hook has replaced the program: a connection that reported before the hook has closed, and a new one reports.
+**Fix.** Reports count under the new model once the hook has replaced the program: a connection that reported before the hook has closed, and a new one [keeps reporting](exit-handler-counts-against-candidate.md).
 The status still waits for exit code 0.
 
 **Test.** `HookSwitchTest.reportsChangeTheirModelOnceTheHookHasReplacedTheProgram`.
@@ -14,6 +14,6 @@ The status still waits for exit code 0.
 **Failed attempt.** Counting reports under the new model from the grant deadline [rolled back good models](hook-restart-counts-against-candidate.md).
 Moving only reports with events would do the same.
 
-**Open.** If the reporting connection outlasts the switch, events before the exit of `activate` still count for the old model. An event 3 s into the hook
+**Open.** If the reporting connection outlasts the switch, or each report has its own, events before the exit of `activate` still count for the old model. An event 3 s into the hook
 can be the old program's stop or the candidate's collision, and the agent sees the same lines in both cases. The expected failure is
 `HookSwitchTest.reportsOfALastingConnectionChangeTheirModelDuringTheHook`.

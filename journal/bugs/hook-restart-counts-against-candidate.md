@@ -7,7 +7,7 @@ under the candidate, which had not started yet, and the gate rolled it back with
 
 **Cause.** The [first fix for a candidate's early events](activate-hides-critical-event.md) gave reports the new model from the grant deadline, 1 s into the hook.
 
-**Fix.** Before the exit of `activate`, only the first report of a restarted program changes the model.
+**Fix.** Before the exit of `activate`, only a restarted program changes the model.
 
 **Test.** `HookSwitchTest.reportsChangeTheirModelOnceTheHookHasReplacedTheProgram`. It replaces the test of the deadline rule.
 

@@ -12,4 +12,4 @@
 
 **Cost.** Feature level 3.
 
-**Reproducer.** The tester's script needs a permit for a robot that has sent only a signal, which was [another bug](signal-counts-as-report-for-grant.md), so its set-up now fails. Only the unit test still reaches this case.
+**Reproducer.** The tester's script needs a permit for a robot that has sent only a signal, which was [another bug](signal-counts-as-report-for-grant.md), so its set-up now fails. A second script reaches the case with a control process that is in a task on the candidate while its agent restarts.

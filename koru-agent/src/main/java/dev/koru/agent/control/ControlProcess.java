@@ -18,7 +18,7 @@ public interface ControlProcess {
         /** The model failed to load, or the process crashed while running it. */
         void onModelFailed(String digest);
 
-        /** The pending switch under the permit has restarted the robot's program, so further reports are those of its model. */
+        /** The pending switch has restarted the robot's program, so further reports are those of its model. */
         default void onSwitchStarted(String digest) {}
 
         /** The control process has given up its permit. That is no failure, unless {@link #onModelFailed} follows. */

@@ -250,7 +250,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
     @Override
     public void onSwitchStarted(String digest) {
-        listener.onModelChanged(digest, true);
+        listener.onModelChanged(digest, lease != null);
     }
 
     @Override

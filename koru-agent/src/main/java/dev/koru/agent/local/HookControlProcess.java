@@ -74,7 +74,7 @@ public final class HookControlProcess extends LocalControlProcess {
     private final DeadlineTimer retryTimer;
     private final DeadlineTimer watchdogTimer;
     private final DeadlineTimer preloadTimer;
-    private final RestartDetector restartDetector = new RestartDetector();
+    private final RestartDetector restartDetector;
     private final Duration preloadTimeout;
 
     /** The hooks and the watchdog of the previous agent. Its revert continues until this agent starts a switch. */
@@ -125,6 +125,9 @@ public final class HookControlProcess extends LocalControlProcess {
         retryTimer = new DeadlineTimer(eventLoop, this::retryFallback);
         watchdogTimer = new DeadlineTimer(eventLoop, this::followAssignment);
         preloadTimer = new DeadlineTimer(eventLoop, this::repeatPreload);
+        restartDetector = new RestartDetector(
+                eventLoop,
+                () -> Objects.requireNonNull(listener).onSwitchStarted(Objects.requireNonNull(selectedDigest)));
         preloadTimeout =
                 Collections.max(List.of(loadTimeout, hookRunner.getHooks().resolveTimeout()));
     }
@@ -194,10 +197,13 @@ public final class HookControlProcess extends LocalControlProcess {
     }
 
     @Override
-    void recordReporter(SocketClient client) {
-        if (restartDetector.recordReport(client)) {
-            Objects.requireNonNull(listener).onSwitchStarted(Objects.requireNonNull(selectedDigest));
-        }
+    void submitReport(SocketClient client, Runnable submission) {
+        restartDetector.submitReport(client, submission);
+    }
+
+    @Override
+    void flushReports() {
+        restartDetector.flushReports();
     }
 
     @Override
@@ -296,8 +302,8 @@ public final class HookControlProcess extends LocalControlProcess {
         long grantMillis = grantDeadlineMillis - eventLoop.getTimeMillis();
         if (granted) {
             variables.put(DEADLINE_VARIABLE, Long.toString(grantDeadlineMillis));
-            restartDetector.startDetection();
         }
+        restartDetector.startDetection();
         startHook(hookRunner.getHooks().activate(), variables, exitCode -> {
             if (granted && exitCode == DECLINED_EXIT_CODE) {
                 declineGrant(grantDeadlineMillis);
@@ -471,7 +477,7 @@ public final class HookControlProcess extends LocalControlProcess {
     private void startHook(List<String> command, Map<String, String> variables, Duration timeout, IntConsumer onExit) {
         execution = hookRunner.startHook(command, variables, timeout, exitCode -> {
             execution = null;
-            restartDetector.stopDetection();
+            restartDetector.stopDetection(exitCode == 0);
             // The result of a hook is void if the watchdog has acted meanwhile.
             updateWatchdog();
             if (!switchDue) {
@@ -486,7 +492,7 @@ public final class HookControlProcess extends LocalControlProcess {
     }
 
     private void cancelHook() {
-        restartDetector.stopDetection();
+        restartDetector.stopDetection(false);
         if (pendingCheck != null) {
             pendingCheck.cancel();
             pendingCheck = null;

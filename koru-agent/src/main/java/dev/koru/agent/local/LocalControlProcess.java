@@ -48,8 +48,13 @@ public abstract sealed class LocalControlProcess implements ControlProcess
         reportDeadlineMillis = eventLoop.getTimeMillis() + report.intervalMillis() + REPORT_TIMEOUT_MILLIS;
     }
 
-    /** Call it before a report of {@code client} gets its model. */
-    void recordReporter(SocketClient client) {}
+    /** Runs the {@code submission} of a report once its model is known. The order of all reports is kept. */
+    void submitReport(SocketClient client, Runnable submission) {
+        submission.run();
+    }
+
+    /** Runs the deferred submissions. Call it before anything that must follow them into the spool. */
+    void flushReports() {}
 
     /** Handles a request about models, or throws {@link IllegalArgumentException} to refuse it. */
     abstract void handleRequest(SocketClient client, ControlRequest request);

@@ -48,32 +48,20 @@ public final class RequestDispatcher {
 
     void beginShutdown() {
         shuttingDown = true;
+        control.flushReports();
     }
 
     void onClientClosed(SocketClient client) {
+        control.onClientClosed(client);
         confirmers.remove(client);
         nextGapIds.remove(client);
-        control.onClientClosed(client);
     }
 
     /** Throws {@link IllegalArgumentException} to refuse {@code request}. See {@link SocketClient#getBurstLineCount}. */
     void handleRequest(SocketClient client, ControlRequest request, int burstLineCount) {
         client.recordRequest(control.eventLoop.getTimeMillis());
         if (request instanceof ControlRequest.Report report) {
-            HealthReport healthReport = report.toHealthReport(this::recordOmission);
-            if (shuttingDown) {
-                // A summary after the stop signal would make the silence that follows count as evidence.
-                agent.submitBacklog(List.of(healthReport));
-            } else {
-                control.recordReporter(client);
-                control.onReport(healthReport);
-                agent.submitReport(
-                        healthReport,
-                        reportClock.estimateEndMillis(client, healthReport.intervalMillis(), burstLineCount));
-            }
-            if (report.confirm()) {
-                requestConfirmation(client, 1);
-            }
+            submitReport(client, report, burstLineCount);
         } else if (request instanceof ControlRequest.GapId gapId) {
             nextGapIds.put(client, gapId);
         } else if (request instanceof ControlRequest.Gap gap) {
@@ -83,6 +71,7 @@ public final class RequestDispatcher {
         } else {
             ControlRequest.GapId gapId = request instanceof ControlRequest.Detach ? nextGapIds.remove(client) : null;
             if (gapId != null) {
+                control.flushReports();
                 agent.saveReports(() -> gapFiles.deleteFiles(gapId.clientId()));
             }
             if (!shuttingDown) {
@@ -96,12 +85,31 @@ public final class RequestDispatcher {
         client.send(new ControlResponse.Refusal(String.valueOf(cause.getMessage())));
         if (confirmedReport) {
             recordWarning("a report was refused: " + cause.getMessage());
+            control.flushReports();
             agent.submitGap(1);
             requestConfirmation(client, 1);
         }
     }
 
+    private void submitReport(SocketClient client, ControlRequest.Report report, int burstLineCount) {
+        HealthReport healthReport = report.toHealthReport(this::recordOmission);
+        Runnable confirmation = report.confirm() ? () -> requestConfirmation(client, 1) : () -> {};
+        if (shuttingDown) {
+            // A summary after the stop signal would make the silence that follows count as evidence.
+            agent.submitBacklog(List.of(healthReport));
+            confirmation.run();
+        } else {
+            control.onReport(healthReport);
+            long endMillis = reportClock.estimateEndMillis(client, healthReport.intervalMillis(), burstLineCount);
+            control.submitReport(client, () -> {
+                agent.submitReport(healthReport, endMillis);
+                confirmation.run();
+            });
+        }
+    }
+
     private void submitGap(SocketClient client, ControlRequest.Gap gap) {
+        control.flushReports();
         ControlRequest.GapId gapId = nextGapIds.remove(client);
         if (gapId == null) {
             agent.submitGap(gap.reportCount());

@@ -6,14 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import dev.koru.agent.FakeCluster;
 import dev.koru.agent.control.ControlProcess;
 import dev.koru.agent.control.ModelAssignment;
-import dev.koru.agent.local.FakeReporter;
 import dev.koru.agent.local.HookControlProcess;
 import dev.koru.agent.local.HookRunner;
 import dev.koru.agent.local.Hooks;
 import dev.koru.agent.model.ModelFingerprints;
 import dev.koru.netty.SystemEnvironment;
-import dev.koru.runtime.EventLoop;
 import java.io.IOException;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -60,7 +59,8 @@ class HookSwitchTest implements ControlProcess.Listener {
     Path directory;
 
     private SystemEnvironment environment;
-    private EventLoop eventLoop;
+    private PausableEventLoop eventLoop;
+    private ReportSocket reportSocket;
     private HookControlProcess control;
     private ModelFingerprints fingerprints;
     private ModelAssignment assignment;
@@ -83,6 +83,10 @@ class HookSwitchTest implements ControlProcess.Listener {
 
     @AfterEach
     void stopAgent() throws Exception {
+        eventLoop.resumeClock();
+        if (reportSocket != null) {
+            reportSocket.close();
+        }
         writeHook("activate", "switch");
         writeHook("stop", "switch");
         assignModel(null);
@@ -219,65 +223,143 @@ class HookSwitchTest implements ControlProcess.Listener {
         assertThat(readFile("calls")).isEqualTo("new\nnew");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"new", "old"})
+    void reportsChangeTheirModelOnceTheHookHasReplacedTheProgram(String digest) throws Exception {
+        SocketChannel previous = startReporter();
+        SocketChannel monitor = reportSocket.connectAndReport();
+        startSlowSwitch(digest, "switch; touch started; await release");
+
+        ReportSocket.sendReport(previous);
+        ReportSocket.closeConnection(reportSocket.connectAndReport());
+        ReportSocket.sendReport(previous);
+        ReportSocket.closeConnection(previous);
+        SocketChannel restarted = reportSocket.connectAndReport();
+        ReportSocket.sendReport(monitor);
+        assertThat(events).noneMatch(event -> event.startsWith("started"));
+
+        eventLoop.pauseClock(1000);
+        ReportSocket.sendReport(restarted);
+        assertThat(events).contains("started " + digest + " after report 5").doesNotContain("running " + digest);
+        assertThat(callOnLoop(reportSocket::getReportCount)).isEqualTo(8);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void exitHandlerWithItsOwnConnectionReportsUnderTheOldModel(boolean waitsForConfirmation) throws Exception {
+        SocketChannel previous = startReporter();
+        startSlowSwitch("new", "touch started; await release; switch");
+        ReportSocket.closeConnection(previous);
+
+        SocketChannel exitHandler = reportSocket.connectAndReport();
+        ReportSocket.sendReport(exitHandler);
+        if (waitsForConfirmation) {
+            eventLoop.pauseClock(2500);
+            waitUntil(() -> callOnLoop(reportSocket::getReportCount) == 3);
+        } else {
+            ReportSocket.closeConnection(exitHandler);
+        }
+
+        assertThat(callOnLoop(reportSocket::getReportCount)).isEqualTo(3);
+        assertThat(events).noneMatch(event -> event.startsWith("started"));
+    }
+
     @Test
-    void reportsChangeTheirModelOnceTheHookHasReplacedTheProgram() throws Exception {
-        runModel("good");
-        FakeReporter previous = new FakeReporter(control);
-        FakeReporter other = new FakeReporter(control);
-        FakeReporter restarted = new FakeReporter(control);
-        runOnLoop(previous::sendReport);
-        startSlowSwitch();
+    void onlyReportOfTheNewProgramBeforeTheExitOfTheHookCountsForTheNewModel() throws Exception {
+        SocketChannel previous = startReporter();
+        startSlowSwitch("new", "switch; touch started; await release");
+        ReportSocket.closeConnection(previous);
+        ReportSocket.closeConnection(reportSocket.connectAndReport());
+        reportSocket.connectAndReport();
 
-        runOnLoop(previous::sendReport);
-        runOnLoop(other::sendReport);
-        runOnLoop(other::close);
-        runOnLoop(previous::sendReport);
-        runOnLoop(previous::close);
-        assertThat(events).doesNotContain("started new");
+        Files.createFile(directory.resolve("release"));
+        waitForModel("new");
 
-        runOnLoop(restarted::sendReport);
-        assertThat(events).contains("started new").doesNotContain("running new");
+        assertThat(events).containsSubsequence("started new after report 2", "running new");
+        assertThat(callOnLoop(reportSocket::getReportCount)).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "1, 2", "75, 1", "75, 2"})
+    void reportsReturnToTheOldModelIfTheHookFailsOrDeclinesAfterARestart(int exitCode, int reportCount)
+            throws Exception {
+        SocketChannel previous = startReporter();
+        startSlowSwitch("new", "touch started; await release; exit " + exitCode);
+        ReportSocket.closeConnection(previous);
+        SocketChannel restarted = reportSocket.connectAndReport();
+        if (reportCount == 2) {
+            eventLoop.pauseClock(1000);
+            ReportSocket.sendReport(restarted);
+            assertThat(events).contains("started new after report 1");
+        }
+        events.clear();
+        eventLoop.resumeClock();
+
+        Files.createFile(directory.resolve("release"));
+        waitUntil(() -> events.contains("running good"));
+
+        assertThat(callOnLoop(reportSocket::getReportCount)).isEqualTo(1 + reportCount);
+        assertThat(events).noneMatch(event -> event.startsWith("started"));
     }
 
     @Test
     void restartAfterADeclinedSwitchChangesNoModel() throws Exception {
-        runModel("good");
-        FakeReporter previous = new FakeReporter(control);
-        runOnLoop(previous::sendReport);
-        startSlowSwitch();
-        events.clear();
+        SocketChannel previous = startReporter();
+        startSlowSwitch("new", "touch started; await release; exit 75");
+        eventLoop.resumeClock();
         Files.createFile(directory.resolve("release"));
         waitUntil(() -> events.contains("running good"));
 
-        runOnLoop(previous::close);
-        runOnLoop(new FakeReporter(control)::sendReport);
+        ReportSocket.closeConnection(previous);
+        SocketChannel restarted = reportSocket.connectAndReport();
+        eventLoop.pauseClock(1000);
+        ReportSocket.sendReport(restarted);
 
         assertThat(events).noneMatch(event -> event.startsWith("started"));
     }
 
-    /** The hook has switched the model inside the running program, and watches it. */
+    /** The hook waits for a safe point. */
+    @Test
+    void reportsOfALastingConnectionKeepTheirModelUntilTheHookSwitches() throws Exception {
+        reportDuringHook("touch started; await release; switch");
+
+        assertThat(events).noneMatch(event -> event.startsWith("started"));
+    }
+
+    /** The hook has switched the model inside the running program, and watches it. The agent cannot see that yet. */
     @Test
     @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void reportsOfALastingConnectionChangeTheirModelDuringTheHook() throws Exception {
-        runModel("good");
-        FakeReporter reporter = new FakeReporter(control);
-        runOnLoop(reporter::sendReport);
-        startSlowSwitch();
+        reportDuringHook("switch; touch started; await release");
 
-        runOnLoop(reporter::sendReport);
-
-        assertAll(() -> assertThat(events).contains("started new"));
+        assertAll(() -> assertThat(events).contains("started new after report 1"));
     }
 
-    /** Returns after the grant deadline. {@code activate} runs until the file {@code release} exists, and then declines. */
-    private void startSlowSwitch() throws Exception {
-        writeHook("activate", "[[ $model != new ]] || { touch started; await release; exit 75; }; switch");
+    private void reportDuringHook(String hook) throws Exception {
+        SocketChannel reporter = startReporter();
+        startSlowSwitch("new", hook);
+        eventLoop.pauseClock(2500);
+        ReportSocket.sendReport(reporter);
+    }
+
+    private SocketChannel startReporter() throws Exception {
+        runModel("good");
+        reportSocket = new ReportSocket(directory, environment, eventLoop, control);
+        return reportSocket.connectAndReport();
+    }
+
+    /** Pauses the clock once {@code hook} has created the file {@code started}. The model {@code new} has a grant, and others are reverts. */
+    private void startSlowSwitch(String digest, String hook) throws Exception {
+        writeHook("activate", "[[ $model != " + digest + " ]] || { " + hook + "; exit; }; switch");
         waitUntil(() -> {
-            runOnLoop(() -> applyAssignment(createPermit("good", 2000, 600_000)));
+            runOnLoop(() -> applyAssignment(
+                    digest.equals("new")
+                            ? createPermit("good", 2000, 600_000)
+                            : new ModelAssignment(digest, null, null, null)));
             return Files.exists(directory.resolve("started"));
         });
-        long deadlineMillis = callOnLoop(eventLoop::getTimeMillis) + 2500;
-        waitUntil(() -> callOnLoop(eventLoop::getTimeMillis) > deadlineMillis);
+        eventLoop.pauseClock(0);
+        events.clear();
     }
 
     /** {@code declineExitCode} is the hook's result for an expired deadline, and 0 if it does not check the deadline. */
@@ -496,7 +578,7 @@ class HookSwitchTest implements ControlProcess.Listener {
 
     @Override
     public void onSwitchStarted(String digest) {
-        events.add("started " + digest);
+        events.add("started " + digest + " after report " + reportSocket.getReportCount());
     }
 
     @Override
@@ -520,7 +602,7 @@ class HookSwitchTest implements ControlProcess.Listener {
     private void startAgent() throws IOException {
         environment =
                 new SystemEnvironment(directory.resolve("data"), FakeCluster.AUTHORITY.issueRobotCredentials("robot"));
-        eventLoop = new BootTimeEventLoop(environment.createEventLoop("agent"));
+        eventLoop = new PausableEventLoop(new BootTimeEventLoop(environment.createEventLoop("agent")));
         Path modelDirectory = directory.resolve("models");
         fingerprints = new ModelFingerprints(modelDirectory, Runnable::run, eventLoop);
         Hooks hooks = new Hooks(

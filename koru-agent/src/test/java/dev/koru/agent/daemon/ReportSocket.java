@@ -1,0 +1,89 @@
+package dev.koru.agent.daemon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.agent.Agent;
+import dev.koru.agent.AgentConfig;
+import dev.koru.agent.AgentPorts;
+import dev.koru.agent.FakeCluster;
+import dev.koru.agent.control.MemoryControlProcess;
+import dev.koru.agent.fencing.SignatureVerifier;
+import dev.koru.agent.local.ControlSocket;
+import dev.koru.agent.local.GapFiles;
+import dev.koru.agent.local.LocalControlProcess;
+import dev.koru.agent.local.RequestDispatcher;
+import dev.koru.agent.storage.MemoryStorage;
+import dev.koru.runtime.Environment;
+import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.NodeAddress;
+import java.io.BufferedReader;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A real control socket for a control process under test. Its agent never starts, and only collects the reports. */
+final class ReportSocket implements Closeable {
+    private static final String REPORT =
+            "{\"type\":\"report\",\"working\":true,\"interval_millis\":1000}\n{\"type\":\"get_status\"}\n";
+
+    private final Path path;
+    private final Agent agent;
+    private final ControlSocket socket;
+
+    ReportSocket(Path directory, Environment environment, EventLoop eventLoop, LocalControlProcess control)
+            throws IOException {
+        path = directory.resolve("control.sock");
+        AgentPorts ports = new AgentPorts(
+                new MemoryStorage(eventLoop),
+                (manifest, listener) -> () -> {},
+                new MemoryControlProcess(eventLoop, digest -> Duration.ZERO),
+                new SignatureVerifier(FakeCluster.AUTHORITY.getTrustRoots()));
+        AgentConfig config = new AgentConfig(List.of(new NodeAddress("", "127.0.0.1", 0)), "");
+        agent = CompletableFuture.supplyAsync(
+                        () -> new Agent(eventLoop, environment.getNetwork(), environment.createRandom(), config, ports),
+                        eventLoop)
+                .join();
+        GapFiles gapFiles = new GapFiles(directory.resolve("gaps"), agent, eventLoop, Runnable::run);
+        socket = ControlSocket.listen(
+                path, eventLoop, new RequestDispatcher(agent, control, gapFiles, Optional::empty));
+    }
+
+    /** Returns the number of reports that have got their model. Call it on the event loop. */
+    long getReportCount() {
+        return agent.getLastSequence();
+    }
+
+    SocketChannel connectAndReport() throws IOException {
+        SocketChannel connection = SocketChannel.open(UnixDomainSocketAddress.of(path));
+        sendReport(connection);
+        return connection;
+    }
+
+    /** Returns once the agent has read the report. */
+    static void sendReport(SocketChannel connection) throws IOException {
+        connection.write(StandardCharsets.UTF_8.encode(REPORT));
+        assertThat(new BufferedReader(Channels.newReader(connection, StandardCharsets.UTF_8)).readLine())
+                .contains("status");
+    }
+
+    /** Returns once the agent has handled the close. */
+    static void closeConnection(SocketChannel connection) throws IOException {
+        try (connection) {
+            assertThat(connection.shutdownOutput().read(ByteBuffer.allocate(1))).isNegative();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+}
