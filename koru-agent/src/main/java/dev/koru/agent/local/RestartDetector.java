@@ -63,7 +63,9 @@ final class RestartDetector {
         deferredReports.add(new DeferredReport(client, submission));
         long nowMillis = eventLoop.getTimeMillis();
         boolean isNew = !previousReporters.contains(client) && !reporters.containsAll(previousReporters);
-        if (isNew && nowMillis - firstReportTimesMillis.computeIfAbsent(client, key -> nowMillis) >= MIN_REPORTING_MILLIS) {
+        if (isNew
+                && nowMillis - firstReportTimesMillis.computeIfAbsent(client, key -> nowMillis)
+                        >= MIN_REPORTING_MILLIS) {
             completeRestart(Set.of(client));
             stopDetection(false);
         } else if ((!isNew && deferredReports.size() == 1) || deferredReports.size() >= MAX_DEFERRED_REPORTS) {

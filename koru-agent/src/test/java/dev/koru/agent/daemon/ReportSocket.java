@@ -53,8 +53,8 @@ final class ReportSocket implements Closeable {
                         eventLoop)
                 .join();
         GapFiles gapFiles = new GapFiles(directory.resolve("gaps"), agent, eventLoop, Runnable::run);
-        socket = ControlSocket.listen(
-                path, eventLoop, new RequestDispatcher(agent, control, gapFiles, Optional::empty));
+        socket =
+                ControlSocket.listen(path, eventLoop, new RequestDispatcher(agent, control, gapFiles, Optional::empty));
     }
 
     /** Returns the number of reports that have got their model. Call it on the event loop. */
