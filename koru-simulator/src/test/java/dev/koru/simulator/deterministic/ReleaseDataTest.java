@@ -55,7 +55,9 @@ import org.junit.jupiter.params.provider.ValueSource;
             "2b70d7d2-logs",
             "2b70d7d2-snapshots",
             "d3df412f-logs",
-            "d3df412f-snapshots"
+            "d3df412f-snapshots",
+            "8cbf5586-logs",
+            "8cbf5586-snapshots"
         })
 class ReleaseDataTest {
     private static final String SERVER = "127.0.0.2";
