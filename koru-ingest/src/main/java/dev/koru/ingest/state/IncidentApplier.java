@@ -14,6 +14,7 @@ import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.RobotStatusPage;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Counts and stores the incidents that a server posts, each once and under the cohort and model of its time. */
 final class IncidentApplier {
@@ -49,11 +50,11 @@ final class IncidentApplier {
                 IncidentContext.newBuilder().setCounted(state.incidentKeys.containsKey(incident.getKeyHash()));
         state.robots.findRobot(incident.getRobotName()).ifPresent(robot -> {
             robot.findDepartureAfter(incident.getEpochMillis()).ifPresent(context::setDeparture);
+            RobotStatus status = robot.getStatus();
             robot.timeline
-                    .findChangeBefore(incident.getEpochMillis())
+                    .findChangeBefore(incident.getEpochMillis(), modelId -> getPriority(state, status, modelId))
                     .ifPresent(change ->
                             context.setModelId(change.getModelId()).setModelEpochSeconds(change.getEpochSeconds()));
-            RobotStatus status = robot.getStatus();
             // The time stays that of the timeline, so that later evidence of another partition wins.
             if (leaseMillis > 0
                     && status != null
@@ -65,6 +66,21 @@ final class IncidentApplier {
             }
         });
         return context.build();
+    }
+
+    /**
+     * Ranks the models of one second. An incident can end the run of its model, so a candidate precedes the known-good model,
+     * and any model precedes none. Critical events still count after the candidate's promotion.
+     */
+    private static int getPriority(PartitionState state, @Nullable RobotStatus status, long modelId) {
+        int defaultPriority = status != null && modelId == status.getKnownGoodModelId() ? 1 : 2;
+        return modelId == 0
+                ? 0
+                : state.configuration.getCriticalMetricsList().stream()
+                        .filter(metric -> metric.getModelId() == modelId)
+                        .mapToInt(metric -> metric.getPromoted() ? 3 : 4)
+                        .max()
+                        .orElse(defaultPriority);
     }
 
     private static boolean isOwnIncident(PartitionState state, IncidentPosting.Incident incident) {

@@ -6,6 +6,7 @@ import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.RobotStatusPage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongToIntFunction;
 
 /**
  * The periods in which a robot is known to have run each model, in time order. Statuses and reports can be added in any
@@ -51,8 +52,11 @@ final class ModelRuns {
         }
     }
 
-    /** The candidate of an agent that ended without a stop lasts up to {@code fallbackDelaySeconds} beyond its last evidence. */
-    List<RobotStatusPage.ModelChange> listChanges(long fallbackDelaySeconds) {
+    /**
+     * The candidate of an agent that ended without a stop lasts up to {@code fallbackDelaySeconds} beyond its last evidence. An
+     * observed change to a model of a lower {@code priority} is rounded up to the next second, instead of down.
+     */
+    List<RobotStatusPage.ModelChange> listChanges(long fallbackDelaySeconds, LongToIntFunction priority) {
         List<RobotStatusPage.ModelChange> changes = new ArrayList<>();
         for (int index = 0; index < runs.size(); index++) {
             Run run = runs.get(index);
@@ -60,6 +64,12 @@ final class ModelRuns {
             long startSeconds = (run.kind == Kind.RESUMED || run.kind == Kind.FALLBACK) && index > 0
                     ? Math.min(run.firstSeconds, runs.get(index - 1).lastSeconds + 1 + delaySeconds)
                     : run.firstSeconds;
+            if (run.kind == Kind.OBSERVED
+                    && index > 0
+                    && runs.get(index - 1).kind != Kind.RETURN
+                    && priority.applyAsInt(run.modelId) < priority.applyAsInt(runs.get(index - 1).modelId)) {
+                startSeconds++;
+            }
             if (run.kind != Kind.RETURN) {
                 changes.add(ModelTimeline.createChange(startSeconds, run.modelId, run.cohortId));
             }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongToIntFunction;
 
 /** When one robot changed its model, to the second. Immutable, so a snapshot shares it. */
 record ModelTimeline(ByteString encoded) {
@@ -19,7 +20,7 @@ record ModelTimeline(ByteString encoded) {
     static final long MAX_SKEW_SECONDS = 5;
 
     List<RobotStatusPage.ModelChange> listChanges() {
-        return decodeRuns().listChanges(0);
+        return decodeRuns().listChanges(0, modelId -> 0);
     }
 
     /** Returns the timeline after {@code edit}. Only feature level 3 can store the result. */
@@ -31,7 +32,12 @@ record ModelTimeline(ByteString encoded) {
 
     /** Dates an incident. One that cut the robot's power follows the last evidence of its model. */
     Optional<RobotStatusPage.ModelChange> findChangeBefore(long epochMillis) {
-        return decodeRuns().listChanges(MAX_SKEW_SECONDS).stream()
+        return findChangeBefore(epochMillis, modelId -> 0);
+    }
+
+    /** In the second of a change, the incident has the previous model if that has a higher {@code priority}. */
+    Optional<RobotStatusPage.ModelChange> findChangeBefore(long epochMillis, LongToIntFunction priority) {
+        return decodeRuns().listChanges(MAX_SKEW_SECONDS, priority).stream()
                 .takeWhile(change -> change.getEpochSeconds() <= Math.floorDiv(epochMillis, 1000))
                 .reduce((earlier, later) -> later);
     }

@@ -7,7 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import dev.koru.ingest.ReportRow;
 import dev.koru.ingest.SummaryRow;
 import dev.koru.ingest.TestFleet;
+import dev.koru.ingest.encoding.Compression;
+import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionEntry;
+import dev.koru.protocol.wire.CriticalMetric;
 import dev.koru.protocol.wire.IncidentContext;
 import dev.koru.protocol.wire.IncidentKeyQuery;
 import dev.koru.protocol.wire.IncidentPosting;
@@ -385,6 +388,47 @@ class ModelTimelineTest {
                 .containsExactly(expectedCandidate ? CANDIDATE : GOOD);
     }
 
+    /** The robot enters the candidate at 10.5 s, and leaves it at 20.5 s. */
+    @ParameterizedTest
+    @CsvSource({"9999, false", "10600, true", "20400, true", "21000, false"})
+    void incidentInTheSecondOfAChangeHasTheCandidate(int incidentMillis, boolean expectedCandidate) {
+        sendStatusAt(10_500, CANDIDATE, GOOD);
+        sendStatusAt(20_500, GOOD, GOOD);
+
+        assertThat(findIncidentModelId(incidentMillis)).isEqualTo(expectedCandidate ? CANDIDATE : GOOD);
+    }
+
+    @Test
+    void incidentJustBeforeACrashHasTheCrashedModel() {
+        sendStatusAt(10_500, 0, GOOD);
+        sendStatusAt(15_500, CANDIDATE, GOOD);
+        sendStatusAt(20_500, 0, GOOD);
+        sendStatusAt(20_700, GOOD, GOOD);
+
+        assertThat(List.of(10_400, 11_000, 20_400, 21_000))
+                .extracting(this::findIncidentModelId)
+                .containsExactly(GOOD, 0L, CANDIDATE, GOOD);
+    }
+
+    @Test
+    void criticalEventJustBeforeACrashKeepsItsModelAfterThePromotion() {
+        sendStatusAt(10_500, CANDIDATE, GOOD);
+        sendStatusAt(20_500, GOOD, GOOD);
+        sendStatusAt(40_500, CANDIDATE, CANDIDATE);
+        PartitionConfiguration promoted = partition.stateMachine.getQueries().getConfiguration().toBuilder()
+                .addCriticalMetrics(CriticalMetric.newBuilder()
+                        .setModelId(CANDIDATE)
+                        .setCount(1)
+                        .setPromoted(true))
+                .build();
+        partition.applyEntry(
+                PartitionEntry.newBuilder().setConfiguration(Compression.compress(promoted.toByteString())));
+
+        assertThat(List.of(10_600, 20_400))
+                .extracting(this::findIncidentModelId)
+                .containsOnly(CANDIDATE);
+    }
+
     @ParameterizedTest
     @CsvSource({"129, 120000, true", "131, 120000, false", "131, 0, true"})
     void incidentOfAnOfflineCanaryHasTheCandidateUntilItsLeaseEnds(
@@ -419,6 +463,28 @@ class ModelTimelineTest {
                         .setStatus(RobotStatus.newBuilder()
                                 .setSequence(statusSequence)
                                 .setRunningModelId(modelId)));
+    }
+
+    private void sendStatusAt(int clockMillis, long modelId, long knownGoodModelId) {
+        partition.clockMillis = clockMillis;
+        partition.applySummaries(
+                1,
+                TestFleet.createSummaryFrame(0, ++statusSequence, 0)
+                        .setStatus(RobotStatus.newBuilder()
+                                .setSequence(statusSequence)
+                                .setRunningModelId(modelId)
+                                .setKnownGoodModelId(knownGoodModelId)));
+    }
+
+    private long findIncidentModelId(int incidentMillis) {
+        IncidentKeyQuery.Builder query = IncidentKeyQuery.newBuilder();
+        query.addIncidentsBuilder().setRobotName("robot-0").setEpochMillis(1_000_000 + incidentMillis);
+        return partition
+                .stateMachine
+                .getQueries()
+                .describeIncidents(query.build())
+                .get(0)
+                .getModelId();
     }
 
     private void sendCanaryStatus(int second, boolean stopping) {
