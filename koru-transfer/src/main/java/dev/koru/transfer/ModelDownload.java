@@ -1,5 +1,7 @@
 package dev.koru.transfer;
 
+import java.util.stream.Stream;
+import dev.koru.runtime.PeerKind;
 import com.google.protobuf.ByteString;
 import dev.koru.protocol.wire.ModelChunk;
 import dev.koru.protocol.wire.ModelChunkRequest;
@@ -102,12 +104,19 @@ final class ModelDownload {
         }
     }
 
-    /** A gateway refuses the first requests for a file that it is still fetching, which is no reason to try a stalled server. */
+    /**
+     * A gateway refuses the first requests for a file that it is still fetching, which is no reason to try a stalled server. A
+     * controller's refusal is, because only one controller has a new upload.
+     */
     private List<NodeAddress> listServers() {
         List<NodeAddress> servers = context.servers().get();
         List<NodeAddress> responsiveServers = servers.stream()
                 .filter(server -> !stalledServers.contains(server))
                 .toList();
+        if (context.service().port().getClientKind() != PeerKind.ROBOT) {
+            return Stream.concat(responsiveServers.stream(), servers.stream().filter(stalledServers::contains))
+                    .toList();
+        }
         return responsiveServers.isEmpty() || backoffMillis >= MAX_BACKOFF_MILLIS ? servers : responsiveServers;
     }
 

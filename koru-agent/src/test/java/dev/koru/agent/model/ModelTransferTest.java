@@ -1,5 +1,6 @@
 package dev.koru.agent.model;
 
+import dev.koru.runtime.Service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
@@ -350,6 +351,12 @@ class ModelTransferTest {
 
     private static ModelDownloader.Context createContext(SimulatedMachine machine, String... serverNames)
             throws IOException {
+        return createContext(machine, ModelServices.ROBOT_MODELS, serverNames);
+    }
+
+    private static ModelDownloader.Context createContext(
+            SimulatedMachine machine, Service<ModelChunkRequest, ModelChunk> service, String... serverNames)
+            throws IOException {
         Environment environment = machine.start();
         List<NodeAddress> servers = Stream.of(serverNames)
                 .map(name -> new NodeAddress(name, name, 0))
@@ -357,7 +364,7 @@ class ModelTransferTest {
         return new ModelDownloader.Context(
                 ModelStore.open(environment.getDisk()),
                 environment.getNetwork(),
-                ModelServices.ROBOT_MODELS,
+                service,
                 () -> servers,
                 environment.createEventLoop("models"),
                 environment.createWorker("disk"),
@@ -482,6 +489,30 @@ class ModelTransferTest {
         assertThat(cache.getDisk().getRoot().listNames())
                 .filteredOn(ModelDigests::isValid)
                 .hasSize(8);
+    }
+
+    /** Only the controller that has received an upload has the model. */
+    @Test
+    void controllerReturnsToAStalledPeerOnceTheOthersLackTheModel() throws IOException {
+        SimulatedMachine leader = simulation.addMachine("leader");
+        ModelDownloader.Context origin = createContext(leader, ModelServices.NODE_MODELS);
+        startServer(origin, new ModelServer.Policy() {});
+        startServer(
+                createContext(simulation.addMachine("peer"), ModelServices.NODE_MODELS), new ModelServer.Policy() {});
+        ModelDownloader.Context follower =
+                createContext(simulation.addMachine("follower"), ModelServices.NODE_MODELS, "leader", "peer");
+        ModelDownloader downloader = new ModelDownloader(follower);
+        leader.pause();
+        downloader.startDownload(digest, content.length, () -> {});
+        simulation.runFor(Duration.ofSeconds(31));
+        downloader.cancelDownload(digest);
+        leader.resume();
+        origin.store().importModel(digest, new ByteArrayInputStream(content));
+        CompletableFuture<Boolean> stored = new CompletableFuture<>();
+
+        downloader.startDownload(digest, content.length, () -> stored.complete(true));
+
+        assertThat(simulation.awaitResult(stored, Duration.ofSeconds(2))).isTrue();
     }
 
     @Test
