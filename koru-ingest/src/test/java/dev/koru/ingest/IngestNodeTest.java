@@ -1,5 +1,7 @@
 package dev.koru.ingest;
 
+import static org.assertj.core.api.Assertions.within;
+import dev.koru.testkit.SimulatedNetwork;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -136,6 +138,33 @@ class IngestNodeTest {
         cluster.simulation.runFor(Duration.ofSeconds(8));
 
         assertThat(cluster.controller.lastUpdate.getDataAgeMillis()).isBetween(7650, 8100);
+    }
+
+    /** The clock stands still while b and c are down. Replica a, which is cut off, extrapolates it meanwhile. */
+    @Test
+    void continuesTheLogClockOfALeaderThatHasRestarted() throws IOException {
+        cluster.waitForStatus(status -> status.getLeaderName().equals("a"));
+        SimulatedNetwork network = cluster.simulation.getNetwork();
+        network.partition(List.of("a"), List.of("b", "c", "controller"));
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.getMachine("b").kill();
+        cluster.getMachine("c").kill();
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+        cluster.startNode("b");
+        cluster.startNode("c");
+        network.heal();
+        network.partition(List.of("a"), List.of("controller"));
+        cluster.waitForFullReplication();
+        assertThat(cluster.getStatus().getLeaderName()).isNotEqualTo("a");
+        long sendMillis = cluster.simulation.getTimeMillis();
+        sendSummary(TestFleet.createSummaryFrame(7, 1, 0));
+
+        network.heal();
+        cluster.waitForStatus(status -> status.getLeaderName().equals("a"));
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat((long) cluster.controller.lastUpdate.getDataAgeMillis())
+                .isCloseTo(cluster.simulation.getTimeMillis() - sendMillis, within(1000L));
     }
 
     @Test

@@ -26,6 +26,7 @@ final class PartitionLog {
     private final EntryParser validator = new EntryParser();
     private LogClock clock;
     private long clockGeneration;
+    private long clockTerm;
     private long lastProposalMillis;
     private boolean leader;
 
@@ -84,6 +85,15 @@ final class PartitionLog {
             // A recovery can set the clock back, and the time of the discarded log would expire every report.
             clockGeneration = getPosition().generation();
             clock = new LogClock(nowMillis);
+        }
+        long term = getPosition().term();
+        if (term != clockTerm && term == group.getStatus().term()) {
+            clockTerm = term;
+            if (!leader) {
+                // The clock of a leader that has restarted is behind. An earlier extrapolation would make it jump at
+                // this replica's election.
+                clock = new LogClock(nowMillis);
+            }
         }
         // The state of a new partition jumps to the clock of its parent.
         clock.observeEntry(leader ? Math.max(stateMillis, clock.getClockMillis(nowMillis)) : stateMillis, nowMillis);
