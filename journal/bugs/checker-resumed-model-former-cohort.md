@@ -6,6 +6,6 @@
 
 **Cause.** The checker was wrong. It took the robot's cohorts from the model's last grant and from the directives that arrived while the model ran. A resumed model needs no grant, so without such a directive it knew only the former cohort.
 
-**Fix.** For a resumed model, it adds the cohort of the last directive before the switch. The product is unchanged.
+**Fix.** For a resumed model, it takes the cohort of the newest directive before the switch instead of the grant's. With both, as at first, a rollback of neither cohort bound the model. The product is unchanged.
 
 **Test.** `TimelyRevertsTest.appliesACohortRollbackToAResumedModelOnlyInThatCohort`.

@@ -8,6 +8,6 @@
 
 **Fix.** It accepts a stop within 30 s after the robot learned of a move, if the new cohort can use neither the known-good model nor a fallback of the former one. It still rejects [the stop of a moved robot with an older model](moved-robot-ignores-older-fallback.md). The product is unchanged.
 
-**A second form.** In seed 303746, the moved robot stored a model that the new cohort had forgotten, because its history has only 8. The checker now knows that limit.
+**A second form.** In seed 303746, the moved robot stored a model that the new cohort had forgotten, because its history has only 8. The checker now knows that limit, and counts only the cohort's own promotions and those before its first decision.
 
 **Test.** `DecidedModelsTest.acceptsAStopOnlyIfARecentMoveLeftNoUsableModel`.

@@ -8,6 +8,6 @@
 
 **Fix.** The checker compares timelines from the audited time of the raise. Level 3 has the [fix of the rule](timeline-ignores-spooled-reports.md).
 
-**A second form.** In seed 302739 at `1899d54f`, level 2 dropped a status, and the error outlasted the raise until the robot's next status. So the checker skips a period that began over 8 s before the raise. Usually the raise comes within 2 s, and no period is skipped.
+**A second form.** In seed 302739 at `1899d54f`, level 2 dropped a status, and the error outlasted the raise until the robot's next status. So the checker compares a period that began over 8 s before the raise only from that status. Usually the raise comes within 2 s.
 
 **Tests.** `SeedRunTest` and `ExactTimelinesTest`.

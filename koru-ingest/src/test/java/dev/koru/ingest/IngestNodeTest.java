@@ -1,8 +1,7 @@
 package dev.koru.ingest;
 
-import static org.assertj.core.api.Assertions.within;
-import dev.koru.testkit.SimulatedNetwork;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.google.protobuf.ByteString;
 import dev.koru.gate.history.FleetHistory;
@@ -17,6 +16,7 @@ import dev.koru.protocol.wire.ReportQuery;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.StoredReport;
 import dev.koru.protocol.wire.TotalsQuery;
+import dev.koru.testkit.SimulatedNetwork;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -131,7 +131,15 @@ public final class SimulatedMachine {
 
     void halt(Throwable cause) {
         kill();
-        haltHandler.accept(cause);
+        try {
+            haltHandler.accept(cause);
+        } catch (RuntimeException e) {
+            // The task that has called Environment.halt would swallow the exception, because its process has ended.
+            simulation.schedule(Duration.ZERO, () -> {
+                throw e;
+            });
+            throw e;
+        }
     }
 
     private void endProcess(boolean closeConnections) {

@@ -1,7 +1,5 @@
 package dev.koru.transfer;
 
-import java.util.stream.Stream;
-import dev.koru.runtime.PeerKind;
 import com.google.protobuf.ByteString;
 import dev.koru.protocol.wire.ModelChunk;
 import dev.koru.protocol.wire.ModelChunkRequest;
@@ -10,10 +8,12 @@ import dev.koru.runtime.Connection;
 import dev.koru.runtime.ConnectionListener;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.NodeAddress;
+import dev.koru.runtime.PeerKind;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,6 +1,5 @@
 package dev.koru.agent.model;
 
-import dev.koru.runtime.Service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
@@ -19,6 +18,7 @@ import dev.koru.runtime.DiskFile;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.LocalDisk;
 import dev.koru.runtime.NodeAddress;
+import dev.koru.runtime.Service;
 import dev.koru.testkit.SimulatedMachine;
 import dev.koru.testkit.Simulation;
 import dev.koru.transfer.DigestMismatchException;

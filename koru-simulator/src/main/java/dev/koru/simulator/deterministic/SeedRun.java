@@ -264,9 +264,10 @@ public final class SeedRun {
     private long findUpgradeMillis() {
         AuditQuery query = new AuditQuery(0, null, null, null, null, "cluster.upgrade", null, null, false);
         return client.call(api -> api.access().listAuditEntries(query)).stream()
+                .filter(entry -> !entry.target().equals("feature level 2"))
                 .mapToLong(entry ->
                         Duration.between(Simulation.START_TIME, entry.savedAt()).toMillis())
-                .max()
+                .min()
                 .orElse(0);
     }
 

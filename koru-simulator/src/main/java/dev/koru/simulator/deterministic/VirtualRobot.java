@@ -19,7 +19,7 @@ import java.util.Map;
 final class VirtualRobot implements RobotHost {
     private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
 
-    /** The time within which an agent repeats a failed write. */
+    /** The time within which an agent repeats a failed write, or a failed read of its state. */
     private static final Duration WRITE_RETRY_TIME = Duration.ofSeconds(6);
 
     private final Simulation simulation;
@@ -55,7 +55,7 @@ final class VirtualRobot implements RobotHost {
             VirtualNode.requireDiskError(
                     name,
                     cause,
-                    (startedOnFaultyDisk && robot.hasUnreadState()) || (diskFaultCount > 0 && !robot.hasLoadedState()));
+                    diskFaultCount > 0 && ((startedOnFaultyDisk && robot.hasUnreadState()) || !robot.hasLoadedState()));
             robot.recordCrash();
             simulation.schedule(RESTART_DELAY, this::start);
         });

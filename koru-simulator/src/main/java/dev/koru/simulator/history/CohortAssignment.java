@@ -15,8 +15,12 @@ final class CohortAssignment {
     private static final int HISTORY_LENGTH = 8;
 
     private final List<Long> promotedModelIds = new ArrayList<>();
+    /** The promotions of other cohorts. A cohort that no decision has listed may be imported later, and then copies a history. */
+    private final Set<Long> foreignModelIds = new HashSet<>();
+
     private final Set<Long> withdrawnModelIds = new HashSet<>();
     private final Set<Long> probedModelIds = new HashSet<>();
+    private boolean wasListed;
     private long canaryModelId;
     private long drawnModelId;
     private long swappingModelId;
@@ -47,7 +51,7 @@ final class CohortAssignment {
     boolean isInHistory(long modelId, long installedModelId) {
         long laterCount = promotedModelIds.stream()
                 .skip(promotedModelIds.indexOf(modelId) + 1)
-                .filter(this::isPromoted)
+                .filter(laterId -> isPromoted(laterId) && !foreignModelIds.contains(laterId))
                 .count();
         return (modelId == installedModelId || isPromoted(modelId)) && laterCount < HISTORY_LENGTH;
     }
@@ -66,12 +70,16 @@ final class CohortAssignment {
             case ADVANCE -> endSwap();
             case PROMOTE -> {
                 promotedModelIds.add(modelId);
+                if (wasListed && !listsCohort) {
+                    foreignModelIds.add(modelId);
+                }
                 endCandidate(modelId);
             }
             case RECALL -> promotedModelIds.removeIf(promotedId -> promotedId == modelId);
             default -> {}
         }
         if (listsCohort) {
+            wasListed = true;
             applyToCohort(decision, modelId);
         }
     }

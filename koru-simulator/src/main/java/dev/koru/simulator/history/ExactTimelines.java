@@ -17,7 +17,7 @@ public final class ExactTimelines {
 
     private ExactTimelines() {}
 
-    /** Describes each period of one model, without its margins, in which {@code changes} has another one. A period is skipped if its first compared time precedes {@code window}. */
+    /** Describes each period of one model, without its margins, in which {@code changes} has another one. A period whose first compared time precedes {@code window} is compared from its first status in that. */
     public static List<String> findMismatches(
             RobotHistory robot, List<ModelStart> changes, Instant startTime, Interval window) {
         List<String> mismatches = new ArrayList<>();
@@ -53,11 +53,14 @@ public final class ExactTimelines {
             List<ModelStart> changes,
             Instant startTime,
             Interval window) {
-        if (period.startMillis() + MARGIN_MILLIS < window.startMillis()) {
-            return Optional.empty();
-        }
+        long startMillis = period.startMillis() + MARGIN_MILLIS >= window.startMillis()
+                ? period.startMillis()
+                : robot.getStatusMillisList().stream()
+                        .filter(millis -> millis >= window.startMillis())
+                        .findFirst()
+                        .orElse(period.endMillis());
         return LongStream.iterate(
-                        period.startMillis() + MARGIN_MILLIS,
+                        startMillis + MARGIN_MILLIS,
                         millis -> millis < period.endMillis() - MARGIN_MILLIS,
                         millis -> millis + 1000)
                 .filter(millis -> findModelId(changes, startTime.plusMillis(millis)) != modelId)

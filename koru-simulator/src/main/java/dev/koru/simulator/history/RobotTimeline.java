@@ -6,6 +6,7 @@ import dev.koru.simulator.wire.ReceivedGrant;
 import dev.koru.simulator.wire.RobotEvent;
 import dev.koru.simulator.wire.RobotHistory;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -108,15 +109,14 @@ public final class RobotTimeline {
         RobotEvent start = history.getEvents(startIndex);
         long modelId = start.getSwitchStartedModelId();
         Set<Integer> cohortIds = new TreeSet<>();
-        if (grant != null) {
-            cohortIds.add(grant.getDirective().getCohortId());
-        }
         if (resumed) {
             // The grant of a resumed model can be from before a move.
             getEvents().subList(0, startIndex).stream()
                     .flatMap(event -> findDirective(event).stream())
-                    .reduce((earlier, later) -> later)
+                    .max(Comparator.comparing(DecisionLog::getStamp))
                     .ifPresent(directive -> cohortIds.add(directive.getCohortId()));
+        } else if (grant != null) {
+            cohortIds.add(grant.getDirective().getCohortId());
         }
         long revertStartMillis = Activation.NEVER;
         long endMillis = Activation.NEVER;

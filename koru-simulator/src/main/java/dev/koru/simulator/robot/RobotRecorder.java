@@ -172,6 +172,9 @@ final class RobotRecorder {
 
     private void recordFrame(ReportFrame frame) {
         addSendTime(leaseNonces, frame.getLeaseNonce());
+        if (frame.hasStatus()) {
+            recordStatus();
+        }
         frame.getBlocksList().forEach(block -> reports.recordSent(block, bootId, clock.getAsLong()));
         for (Summary summary : frame.getSummariesList()) {
             if (summary.getSequence() > lastSummarySequence) {
@@ -181,6 +184,10 @@ final class RobotRecorder {
                 }
             }
         }
+    }
+
+    private synchronized void recordStatus() {
+        history.addStatusMillis(clock.getAsLong());
     }
 
     private void recordAcknowledgement(Acknowledgement acknowledgement) {

@@ -148,13 +148,15 @@ class DecidedModelsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"7, true", "8, false"})
-    void acceptsAStopAfterAMoveIfTheStoredFallbackHasLeftTheHistory(int promotionCount, boolean isViolation) {
+    @CsvSource({"7, 8, true", "8, 8, false", "8, 9, true"})
+    void acceptsAStopAfterAMoveIfTheStoredFallbackHasLeftTheHistory(
+            int promotionCount, int promotedCohortId, boolean isViolation) {
+        history.saveDecision(500, DecisionKind.ADVANCE, 1, 11, COHORT_ID + 1);
         history.addEvent(1_000)
                 .setDirective(
                         createDirective(1, 11, 0).setKnownGoodModelId(CANDIDATE).addFallbackModelIds(OLD_MODEL));
         for (int index = 0; index < promotionCount; index++) {
-            history.saveDecision(2_000, DecisionKind.PROMOTE, 1, 12 + index, COHORT_ID + 1, 0x50 + index);
+            history.saveDecision(2_000, DecisionKind.PROMOTE, 1, 12 + index, promotedCohortId, 0x50 + index);
         }
         history.addEvent(10_000)
                 .setDirective(

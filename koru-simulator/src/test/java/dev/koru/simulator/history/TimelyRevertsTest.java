@@ -18,10 +18,11 @@ class TimelyRevertsTest {
         history.activateCandidate(100);
     }
 
-    /** The robot returns to its promoted model after cohort 7 has rolled that back, and gets no further directive. */
+    /** The robot returns to its promoted model after one cohort has rolled that back. Cohort 7 granted it, and sends a stale directive. */
     @ParameterizedTest
-    @CsvSource({"7, true", "8, false"})
-    void appliesACohortRollbackToAResumedModelOnlyInThatCohort(int cohortId, boolean isOverdue) {
+    @CsvSource({"7, 7, true", "8, 7, false", "8, 8, true", "7, 8, false"})
+    void appliesACohortRollbackToAResumedModelOnlyInThatCohort(
+            int cohortId, int rolledBackCohortId, boolean isOverdue) {
         history.activateCandidate(100);
         history.saveDecision(1_000, DecisionKind.PROMOTE, 1, 12);
         history.receiveGrant(
@@ -30,9 +31,11 @@ class TimelyRevertsTest {
                 .setDirective(HistoryFixture.createDirective(1, 13, 0)
                         .setCohortId(cohortId)
                         .setKnownGoodModelId(HistoryFixture.CANDIDATE));
+        history.addEvent(2_500)
+                .setDirective(HistoryFixture.createDirective(1, 12, 0).setKnownGoodModelId(HistoryFixture.CANDIDATE));
         history.addEvent(3_000).setAgentRunning(false);
         history.switchModel(3_000, 0);
-        history.saveDecision(4_000, DecisionKind.COHORT_ROLLBACK, 1, 14);
+        history.saveDecision(4_000, DecisionKind.COHORT_ROLLBACK, 1, 14, rolledBackCohortId);
         history.addEvent(5_000).setAgentRunning(true);
         history.switchModel(5_000, HistoryFixture.CANDIDATE);
 
