@@ -129,8 +129,45 @@ class ReportExportTest {
         assertThat(countReportsByRevision(cluster)).isEqualTo(Map.of("r0", 1L, "r1", 1L));
     }
 
+    @Test
+    void newLeaderIgnoresAnImportTimeAtWhichItsViewWasCurrent() throws IOException {
+        IngestCluster cluster = new IngestCluster(4);
+        cluster.storeReports(TestFleet.createReportFrame(0, 1, 1));
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        cluster.getMachine(cluster.getStatus().getLeaderName()).kill();
+        moveRobot(cluster, 0, Duration.ofHours(-1));
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        cluster.storeReports(TestFleet.createReportFrame(0, 2, 1));
+
+        assertThat(countReportsByRevision(cluster)).isEqualTo(Map.of("r0", 1L, "r1", 1L));
+    }
+
+    @Test
+    void moveDuringAnOutageNeverPrecedesThePreviousMove() throws IOException {
+        IngestCluster cluster = new IngestCluster(4);
+        cluster.storeReports(TestFleet.createReportFrame(0, 1, 1));
+        cluster.simulation.runFor(Duration.ofMinutes(1));
+        moveRobot(cluster, 0, Duration.ZERO);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        cluster.getAssignedNodes().forEach(name -> cluster.getMachine(name).kill());
+        moveRobot(cluster, 0, 0, Duration.ofSeconds(-30));
+        for (String name : cluster.getAssignedNodes()) {
+            cluster.startNode(name);
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        cluster.storeReports(TestFleet.createReportFrame(0, 2, 1));
+
+        assertThat(countReportsByRevision(cluster)).isEqualTo(Map.of("r0", 2L));
+    }
+
     private static void moveRobot(IngestCluster cluster, int robotId, Duration controllerClockError) {
-        cluster.controller.view.getFleetBuilder().setRobotCohortIds(robotId, 1);
+        moveRobot(cluster, robotId, 1, controllerClockError);
+    }
+
+    private static void moveRobot(IngestCluster cluster, int robotId, int cohortId, Duration controllerClockError) {
+        cluster.controller.view.getFleetBuilder().setRobotCohortIds(robotId, cohortId);
         cluster.controller
                 .view
                 .getSettingsBuilder()

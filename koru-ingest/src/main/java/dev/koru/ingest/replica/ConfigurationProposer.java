@@ -31,8 +31,14 @@ final class ConfigurationProposer {
     private final BitSet requestedRobotIds = new BitSet();
 
     private ClusterView appliedView = ClusterView.EMPTY;
-    /** When this replica last knew that the partition had applied the controllers' current view. */
+    /** When this replica last knew that it had the controllers' current view. */
     private OptionalLong currentViewMillis = OptionalLong.empty();
+
+    /** The {@code move_epoch_millis} of the last view. */
+    private long observedMoveEpochMillis;
+
+    /** The last {@link #currentViewMillis} before a view with that move arrived, or at which the partition had applied the view. */
+    private OptionalLong earliestMoveMillis = OptionalLong.empty();
 
     private boolean proposing;
     private boolean failed;
@@ -73,14 +79,27 @@ final class ConfigurationProposer {
                 .forEach(requestedRobotIds::set);
     }
 
+    /** Followers call it too, because a move can coincide with a change of the leader. */
+    void observeView() {
+        context.services().controllers().findView().ifPresent(view -> {
+            if (view.settings().getMoveEpochMillis() != observedMoveEpochMillis) {
+                observedMoveEpochMillis = view.settings().getMoveEpochMillis();
+                earliestMoveMillis = currentViewMillis;
+            }
+            if (view.stamp().getGeneration() > 0
+                    && context.services().controllers().isLeaderReachable()) {
+                currentViewMillis = OptionalLong.of(context.eventLoop().getTimeMillis());
+            }
+        });
+    }
+
     void proposeChanges() {
+        observeView();
         ClusterView view = context.services().controllers().findView().orElse(appliedView);
         PartitionConfiguration applied = log.getState().getConfiguration();
         boolean unchanged = view.stamp().equals(appliedView.stamp()) && requestedRobotIds.isEmpty() && !failed;
-        if (unchanged
-                && view.stamp().getGeneration() > 0
-                && context.services().controllers().isLeaderReachable()) {
-            currentViewMillis = OptionalLong.of(context.eventLoop().getTimeMillis());
+        if (unchanged) {
+            earliestMoveMillis = currentViewMillis;
         }
         if (proposing
                 || unchanged
@@ -106,14 +125,19 @@ final class ConfigurationProposer {
                 .whenCompleteAsync((result, failure) -> completeProposal(failure), context.eventLoop());
     }
 
-    /** A controller whose wall clock is behind must not date a move to a time at which the partition's view was current. */
+    /**
+     * A controller whose wall clock is behind must not date a move before the partition's previous one, or to a time at which
+     * this replica's view was current and lacked it.
+     */
     private long limitMoveTime(long moveEpochMillis) {
-        if (currentViewMillis.isEmpty()) {
-            return moveEpochMillis;
+        long limitedMillis =
+                Math.max(moveEpochMillis, log.getState().getRobots().getLastDepartureEpochMillis());
+        if (earliestMoveMillis.isEmpty()) {
+            return limitedMillis;
         }
-        long ageMillis = context.eventLoop().getTimeMillis() - currentViewMillis.getAsLong();
+        long ageMillis = context.eventLoop().getTimeMillis() - earliestMoveMillis.getAsLong();
         return Math.max(
-                moveEpochMillis,
+                limitedMillis,
                 context.services().context().environment().getWallTime().toEpochMilli() - ageMillis);
     }
 

@@ -142,6 +142,7 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
 
     void runTick() {
         requestHandler.releaseHeldRequests();
+        configuration.observeView();
         if (log.isLeader()) {
             splitter.continueSplit();
             configuration.proposeChanges();

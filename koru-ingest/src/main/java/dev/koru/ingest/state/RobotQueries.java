@@ -49,6 +49,11 @@ public final class RobotQueries {
         return state.robots.hasRobot(robotName);
     }
 
+    /** Returns the time of the entry that last moved a robot, or {@link Long#MIN_VALUE}. */
+    public long getLastDepartureEpochMillis() {
+        return state.robots.getLastDepartureEpochMillis();
+    }
+
     /** {@code fleet} must be of the configuration's generation, or empty. Any thread may use the result. */
     public CohortResolver captureCohortResolver(FleetTable fleet) {
         Map<String, CohortResolver.Moves> moves = state.robots.getRobotsWithSlots().stream()
