@@ -6,8 +6,10 @@
 
 **Cause.** `koru_recall_unreverted_robots` left every model that has a rollout to that rollout's gauge, which covers only its own cohorts.
 
-**Fix.** It counts the model again once every rollback of its rollouts is confirmed.
+**Fix.** It counts the model unless the gauge of one of its rollouts has pending reverts, and subtracts the canaries whose lease has expired. The first fix waited until
+every rollback was confirmed. A canary that had never connected, or a rollout that had reached no cohort, then kept the model out of the gauge for good.
 
-**Test.** `UnrevertedGaugeTest.countsRobotsThatKeepARecalledModelAfterAllOfItsRolloutsAreConfirmed`.
+**Test.** `UnrevertedGaugeTest.countsRobotsThatKeepARecalledModelAfterAllOfItsRolloutsAreConfirmed`, `countsRobotsThatKeepARecalledModelWhileACanaryWithoutALeaseIsAbsent`
+and `countsRobotsThatKeepAModelWhichWasRecalledBeforeAnyCohortReceivedIt`.
 
-**Remains.** A canary that never confirms, such as one that has never connected, keeps the model out of the gauge. `koru robot summary` shows the robots. `countsRobotsThatKeepARecalledModelWhileACanaryHasNeverConnected` is expected to fail.
+**Limit.** A progress names 1,000 robots. Further absent canaries are assumed to have reported the model.

@@ -1,5 +1,6 @@
 package dev.koru.http;
 
+import java.util.HashSet;
 import dev.koru.api.ControllerApi;
 import dev.koru.api.model.ModelInfo;
 import dev.koru.api.robot.RobotCounts;
@@ -33,13 +34,37 @@ final class RolloutMetrics {
     /** A robot that never returns keeps its rollback unconfirmed for good, so a scrape reads only some such rollouts. */
     private static final int MAX_RECHECK_COUNT = 8;
 
+    /**
+     * A rollback whose unreverted robots hold no lease.
+     *
+     * @param expiredRobotIds those that last reported the rollout's model
+     * @param unlistedCount those that the progress does not name, and that may have reported it too
+     */
+    private record DormantRollback(long revision, Set<String> expiredRobotIds, int unlistedCount) {
+        static DormantRollback of(RolloutStatus rollout, RolloutProgress progress) {
+            List<RolloutProgress.DivergentRobot> listed = progress.divergentRobots().stream()
+                    .limit(progress.unrevertedCount())
+                    .toList();
+            return new DormantRollback(
+                    rollout.revision(),
+                    listed.stream()
+                            // The counts of the sites omit retired robots.
+                            .filter(robot -> robot.observedModel() != null
+                                    && rollout.modelDigest().startsWith(robot.observedModel())
+                                    && !robot.condition().equals("retired"))
+                            .map(RolloutProgress.DivergentRobot::robotId)
+                            .collect(Collectors.toSet()),
+                    progress.unrevertedCount() - listed.size());
+        }
+    }
+
     private final ControllerApi controller;
     private final PrometheusMeterRegistry registry;
     /** By rollout id, the revision at which every robot had confirmed its rollbacks. That is final, so it is not read again. */
     private final Map<String, Long> confirmedRevisions = new HashMap<>();
 
     /** Likewise for rollbacks that only absent robots have not confirmed, in the order of their last reads. */
-    private final Map<String, Long> dormantRevisions = new LinkedHashMap<>();
+    private final Map<String, DormantRollback> dormantRollbacks = new LinkedHashMap<>();
 
     private final Map<String, MultiGauge> gauges = new HashMap<>();
     private final Map<String, List<MultiGauge.Row<?>>> rows = new HashMap<>();
@@ -60,13 +85,14 @@ final class RolloutMetrics {
         CompletableFuture<List<ModelInfo>> models = controller.models().listModels();
         Optional<List<RolloutStatus>> rollouts = readValue(controller.rollouts().listRollouts());
         rollouts.ifPresent(statuses -> {
-            addRollouts(statuses, showsNames ? RolloutStatus::name : RolloutStatus::id);
-            Set<String> unconfirmedDigests = statuses.stream()
-                    .filter(rollout -> confirmedRevisions.getOrDefault(rollout.id(), 0L) != rollout.revision())
-                    .map(RolloutStatus::modelDigest)
-                    .collect(Collectors.toSet());
-            readValue(models.thenCombine(
-                            sites, (infos, counts) -> countRecalledRobots(infos, unconfirmedDigests, counts)))
+            Set<String> unreadDigests = addRollouts(statuses, showsNames ? RolloutStatus::name : RolloutStatus::id);
+            readValue(models)
+                    .map(infos -> infos.stream().filter(ModelInfo::recalled).toList())
+                    .filter(recalled -> recalled.stream()
+                            .allMatch(model -> model.baseline() || !unreadDigests.contains(model.digest())))
+                    .flatMap(recalled -> readValue(sites).map(counts -> recalled.stream()
+                            .mapToInt(model -> countRecalledRobots(model, statuses, counts))
+                            .sum()))
                     .ifPresent(count -> addValue("koru.recall.unreverted.robots", Tags.empty(), count));
         });
         List<RobotCounts> counts = readValue(sites).orElse(List.of());
@@ -81,21 +107,19 @@ final class RolloutMetrics {
         return registry.scrape();
     }
 
-    private void addRollouts(List<RolloutStatus> rollouts, Function<RolloutStatus, String> labeler) {
+    /** Returns the digests of the rollouts whose progress could not be read. */
+    private Set<String> addRollouts(List<RolloutStatus> rollouts, Function<RolloutStatus, String> labeler) {
         Map<RolloutStatus, CompletableFuture<RolloutProgress>> progressReads = new HashMap<>();
-        dormantRevisions
+        dormantRollbacks
                 .keySet()
-                .removeAll(dormantRevisions.keySet().stream()
+                .removeAll(dormantRollbacks.keySet().stream()
                         .limit(MAX_RECHECK_COUNT)
                         .toList());
         for (RolloutStatus rollout : rollouts) {
             if (rollout.state().isActive()) {
                 addActiveRollout(rollout, Tags.of("rollout", labeler.apply(rollout)));
             }
-            if (rollout.state().isActive()
-                    || (rollout.rolledBackCohortCount() > 0
-                            && confirmedRevisions.getOrDefault(rollout.id(), 0L) != rollout.revision()
-                            && dormantRevisions.getOrDefault(rollout.id(), 0L) != rollout.revision())) {
+            if (mayHavePendingRobots(rollout)) {
                 progressReads.put(
                         rollout,
                         controller
@@ -109,34 +133,56 @@ final class RolloutMetrics {
                 confirmedRevisions.put(rollout.id(), rollout.revision());
             } else if (progress.computeRevertState() != RevertState.PENDING
                     && !rollout.state().isActive()) {
-                dormantRevisions.put(rollout.id(), rollout.revision());
+                dormantRollbacks.put(rollout.id(), DormantRollback.of(rollout, progress));
             }
             Tags tags = Tags.of("rollout", labeler.apply(rollout));
             addValue("koru.rollout.desired.robots", tags, progress.desiredCandidateCount());
             addValue("koru.rollout.observed.robots", tags, progress.observedCandidateCount());
             addValue("koru.rollout.unreverted.robots", tags, progress.countPendingReverts());
         }));
-        addFlag(
-                "koru.rollout.gauges.complete",
-                Tags.empty(),
-                progressReads.values().stream().noneMatch(CompletableFuture::isCompletedExceptionally));
+        Set<String> unreadDigests = progressReads.entrySet().stream()
+                .filter(entry -> entry.getValue().isCompletedExceptionally())
+                .map(entry -> entry.getKey().modelDigest())
+                .collect(Collectors.toSet());
+        addFlag("koru.rollout.gauges.complete", Tags.empty(), unreadDigests.isEmpty());
+        return unreadDigests;
+    }
+
+    private boolean mayHavePendingRobots(RolloutStatus rollout) {
+        return rollout.state().isActive()
+                || (rollout.rolledBackCohortCount() > 0
+                        && confirmedRevisions.getOrDefault(rollout.id(), 0L) != rollout.revision()
+                        && findDormantRollback(rollout).isEmpty());
+    }
+
+    private Optional<DormantRollback> findDormantRollback(RolloutStatus rollout) {
+        return Optional.ofNullable(dormantRollbacks.get(rollout.id()))
+                .filter(rollback -> rollback.revision() == rollout.revision());
     }
 
     /**
-     * Counts the robots whose last reported model is recalled. It omits {@code unconfirmedDigests}, except baselines:
-     * the progress of their rollouts counts those robots, and knows when a lease has expired.
+     * Counts the robots that last reported the recalled {@code model}. Unless that is a baseline, it omits the robots whose
+     * lease has expired, and is 0 while the gauge of one of the model's rollouts counts pending reverts.
      */
-    private static int countRecalledRobots(
-            List<ModelInfo> models, Set<String> unconfirmedDigests, List<RobotCounts> sites) {
-        Set<String> digests = models.stream()
-                .filter(model -> model.recalled() && (model.baseline() || !unconfirmedDigests.contains(model.digest())))
-                .map(ModelInfo::digest)
-                .collect(Collectors.toSet());
-        return sites.stream()
+    private int countRecalledRobots(ModelInfo model, List<RolloutStatus> allRollouts, List<RobotCounts> sites) {
+        List<RolloutStatus> rollouts = allRollouts.stream()
+                .filter(rollout -> !model.baseline() && rollout.modelDigest().equals(model.digest()))
+                .toList();
+        if (rollouts.stream().anyMatch(this::mayHavePendingRobots)) {
+            return 0;
+        }
+        int reportedCount = sites.stream()
                 .flatMap(site -> site.models().stream())
-                .filter(count -> count.digest() != null && digests.contains(count.digest()))
+                .filter(count -> model.digest().equals(count.digest()))
                 .mapToInt(RobotCounts.ModelCount::robotCount)
                 .sum();
+        Set<String> expiredRobotIds = new HashSet<>();
+        for (RolloutStatus rollout : rollouts) {
+            Optional<DormantRollback> rollback = findDormantRollback(rollout);
+            rollback.ifPresent(dormant -> expiredRobotIds.addAll(dormant.expiredRobotIds()));
+            reportedCount -= rollback.map(DormantRollback::unlistedCount).orElse(0);
+        }
+        return Math.max(0, reportedCount - expiredRobotIds.size());
     }
 
     private void addActiveRollout(RolloutStatus rollout, Tags tags) {

@@ -34,11 +34,13 @@ import org.opentest4j.MultipleFailuresError;
 
 class UnrevertedGaugeTest {
     private final List<String> queriedIds = new ArrayList<>();
-    private final Map<String, Map<String, Integer>> countsById =
+    private final Map<String, Map<String, Object>> countsById =
             new HashMap<>(Map.of("r0", Map.of("unreverted_count", 3)));
     private final List<ModelInfo> models = new ArrayList<>();
     private final List<RobotCounts> sites = new ArrayList<>();
     private boolean partitionDown;
+    private boolean progressUnavailable;
+    private int rolledBackCohortCount = 1;
     private final RolloutMetrics metrics = createMetrics();
 
     @Test
@@ -89,22 +91,46 @@ class UnrevertedGaugeTest {
     @Test
     void countsRobotsThatKeepARecalledModelAfterAllOfItsRolloutsAreConfirmed() {
         countsById.clear();
-        models.add(new ModelInfo("m", "d", 1, Instant.EPOCH, "admin", false, true));
-        sites.add(new RobotCounts("bonn", null, null, null, 5, 0, 5, 0, 0, List.of(new ModelCount("m", "d", 5))));
+        addRecalledModelOnFiveRobots();
+
+        assertThat(metrics.scrapeMetrics(false)).contains("\nkoru_recall_unreverted_robots 5.0\n");
+    }
+
+    /** Five robots last reported the model. The canary is one of them if it has a report of {@code d}. */
+    @ParameterizedTest
+    @CsvSource({", offline, 5", "d, offline, 4", "e, offline, 5", "d, retired, 5"})
+    void countsRobotsThatKeepARecalledModelWhileACanaryWithoutALeaseIsAbsent(
+            String observedModel, String condition, int expectedCount) {
+        List<RolloutProgress.DivergentRobot> canary =
+                List.of(new RolloutProgress.DivergentRobot("canary", "bonn", 0, "e", observedModel, null, condition));
+        for (String rolloutId : List.of("r0", "r1")) {
+            countsById.put(
+                    rolloutId, Map.of("unreverted_count", 1, "expired_lease_count", 1, "divergent_robots", canary));
+        }
+        addRecalledModelOnFiveRobots();
+
+        assertThat(metrics.scrapeMetrics(false)).contains("\nkoru_recall_unreverted_robots " + expectedCount + ".0\n");
+    }
+
+    @Test
+    void countsRobotsThatKeepAModelWhichWasRecalledBeforeAnyCohortReceivedIt() {
+        rolledBackCohortCount = 0;
+        addRecalledModelOnFiveRobots();
 
         assertThat(metrics.scrapeMetrics(false)).contains("\nkoru_recall_unreverted_robots 5.0\n");
     }
 
     @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void countsRobotsThatKeepARecalledModelWhileACanaryHasNeverConnected() {
-        countsById.put("r0", Map.of("unreverted_count", 1, "expired_lease_count", 1));
+    void omitsTheRecallGaugeIfTheProgressOfItsRolloutsIsUnknown() {
+        progressUnavailable = true;
+        addRecalledModelOnFiveRobots();
+
+        assertThat(metrics.scrapeMetrics(false)).doesNotContain("koru_recall_unreverted_robots");
+    }
+
+    private void addRecalledModelOnFiveRobots() {
         models.add(new ModelInfo("m", "d", 1, Instant.EPOCH, "admin", false, true));
         sites.add(new RobotCounts("bonn", null, null, null, 5, 0, 5, 0, 0, List.of(new ModelCount("m", "d", 5))));
-
-        String text = metrics.scrapeMetrics(false);
-
-        assertAll(() -> assertThat(text).doesNotContain("\nkoru_recall_unreverted_robots 0.0\n"));
     }
 
     @Test
@@ -124,10 +150,10 @@ class UnrevertedGaugeTest {
                 createStub(
                         RolloutApi.class,
                         (method, arguments) -> method.equals("getProgress")
-                                ? queryPartitions(readProgress((String) arguments[0]))
+                                ? queryPartitions(readProgress((String) arguments[0]), partitionDown || progressUnavailable)
                                 : CompletableFuture.completedFuture(listRollouts())),
                 "robots",
-                createStub(RobotApi.class, (method, arguments) -> queryPartitions(sites)),
+                createStub(RobotApi.class, (method, arguments) -> queryPartitions(sites, partitionDown)),
                 "models",
                 createStub(ModelApi.class, (method, arguments) -> CompletableFuture.completedFuture(models)));
         return new RolloutMetrics(
@@ -135,8 +161,8 @@ class UnrevertedGaugeTest {
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
     }
 
-    private CompletableFuture<Object> queryPartitions(Object result) {
-        return partitionDown
+    private static CompletableFuture<Object> queryPartitions(Object result, boolean fails) {
+        return fails
                 ? CompletableFuture.failedFuture(new ApiException(ErrorCode.UNAVAILABLE, "partition 0 has no leader"))
                 : CompletableFuture.completedFuture(result);
     }
@@ -146,7 +172,7 @@ class UnrevertedGaugeTest {
         return Json.MAPPER.convertValue(countsById.getOrDefault(rolloutId, Map.of()), RolloutProgress.class);
     }
 
-    private static List<RolloutStatus> listRollouts() {
+    private List<RolloutStatus> listRollouts() {
         return IntStream.range(0, 20)
                 .mapToObj(index -> Json.MAPPER.convertValue(
                         Map.of(
@@ -161,7 +187,7 @@ class UnrevertedGaugeTest {
                                 "state",
                                 "rolled_back",
                                 "rolled_back_cohort_count",
-                                1,
+                                rolledBackCohortCount,
                                 "revision",
                                 1,
                                 "started_at",
