@@ -169,10 +169,11 @@ class ControllerTest {
         cluster.runSeconds(20);
 
         assertThat(cluster.call(api -> api.cluster().getStatus()).warnings())
-                .singleElement()
-                .asString()
-                .endsWith("--name v1");
+                .satisfiesExactly(
+                        warning -> assertThat(warning).endsWith("--name v1"),
+                        warning -> assertThat(warning).contains("model v2, so backups lack it"));
         cluster.registerModel("v1", false);
+        cluster.registerModel("v2", false);
         assertThat(cluster.call(api -> api.cluster().getStatus()).warnings()).isEmpty();
     }
 

@@ -53,12 +53,14 @@ public final class NodeRecovery implements Closeable {
         Node.format(disk, config, bootstrap);
     }
 
-    public void restoreController(Path backupFile) throws IOException {
+    /** Returns the backup that it has restored. */
+    public ClusterBackup restoreController(Path backupFile) throws IOException {
         ClusterBackup backup = ClusterBackup.open(backupFile, config.clusterId());
         config.checkAddress(backup.state().getTopology());
         backup.copyModels(disk);
         Controller.restore(
                 disk, nodeName, new ByteArrayInputStream(StateCodec.encodeState(backup.state())), Instant.now());
+        return backup;
     }
 
     /** Recovers the decision log, if {@code includesController}, and the partitions. A refusal changes none of them. */

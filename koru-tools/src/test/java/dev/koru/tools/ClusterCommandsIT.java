@@ -1,5 +1,6 @@
 package dev.koru.tools;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.tuple;
@@ -164,6 +165,59 @@ class ClusterCommandsIT {
                     .filteredOn(name -> name.startsWith("models/"))
                     .hasSize(2)
                     .doesNotContain("models/" + digest);
+        }
+    }
+
+    @Test
+    void backupSavesTheStateAndTheOtherModelsIfNoControllerHasAFile() throws Exception {
+        Files.writeString(cluster.resolvePath("lost.bin"), "lost");
+        cluster.runCommand("model register ./lost.bin --name lost", 0);
+        String digest = ModelDigests.computeDigest("lost".getBytes(StandardCharsets.UTF_8));
+        Path clusterDirectory = cluster.resolvePath("cluster");
+        // No download is in progress once every controller has the file.
+        for (Path copy : Polling.pollUntil(
+                () -> findFiles(clusterDirectory, digest),
+                copies -> copies.size() == 3,
+                Duration.ofMillis(50),
+                Duration.ofMinutes(1))) {
+            Files.delete(copy);
+        }
+
+        try {
+            CommandResult backup = CommandResult.run(
+                            "cluster",
+                            "backup",
+                            cluster.resolvePath("partial.bin").toString(),
+                            "--cluster-directory",
+                            clusterDirectory.toString(),
+                            "--json")
+                    .expectExitCode(ExitCodes.BACKUP_INCOMPLETE);
+            assertThat(backup.output()).contains("\"missing_models\" : [ \"lost\" ]");
+        } finally {
+            cluster.runCommand("model delete lost", 0);
+        }
+
+        Path drillDirectory = cluster.resolvePath("partial-drill");
+        CommandResult drill = CommandResult.run(
+                        "cluster",
+                        "drill",
+                        cluster.resolvePath("partial.bin").toString(),
+                        drillDirectory.toString(),
+                        "--cluster-directory",
+                        clusterDirectory.toString())
+                .expectExitCode(0);
+        assertThat(drill.output()).contains("lacks the files of the models [lost]");
+        assertThat(findFiles(drillDirectory, digest)).isEmpty();
+        assertThat(findFiles(drillDirectory, ModelDigests.computeDigest("base".getBytes(StandardCharsets.UTF_8))))
+                .hasSize(1);
+    }
+
+    /** Lists the copies of a model file in the controllers' stores. */
+    private static List<Path> findFiles(Path clusterDirectory, String digest) throws IOException {
+        try (Stream<Path> nodes = Files.list(clusterDirectory.resolve("nodes"))) {
+            return nodes.map(node -> node.resolve("data/registry/" + digest))
+                    .filter(Files::exists)
+                    .toList();
         }
     }
 

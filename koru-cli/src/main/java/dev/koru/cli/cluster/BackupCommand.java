@@ -1,5 +1,8 @@
 package dev.koru.cli.cluster;
 
+import java.util.Map;
+import java.util.List;
+import dev.koru.cli.common.ExitCodes;
 import dev.koru.api.client.KoruClient;
 import dev.koru.cli.common.ApiCommand;
 import dev.koru.cli.common.OutputFiles;
@@ -15,13 +18,20 @@ final class BackupCommand extends ApiCommand {
     @Parameters(paramLabel = "FILE", description = "File to create.")
     Path file;
 
-    record BackupResult(String file, long sizeBytes) {}
+    record BackupResult(String file, long sizeBytes, List<String> missingModels) {}
 
     @Override
     protected void execute(KoruClient client) throws IOException {
-        ClusterBackup.writeWithRetries(client, writer -> OutputFiles.createFile(file, writer::writeTo));
+        Map<String, String> failuresByModel =
+                ClusterBackup.writeWithRetries(client, writer -> OutputFiles.createFile(file, writer::writeTo));
+        failuresByModel.forEach((name, failure) -> {
+            output.printProgress(("The backup lacks model %1$s: %2$s. If no controller has its file intact, run"
+                            + " 'koru model register FILE --name %1$s', or 'koru model delete %1$s' if it is unused.")
+                    .formatted(name, failure));
+            setExitCode(ExitCodes.BACKUP_INCOMPLETE);
+        });
         output.printResult(
-                new BackupResult(file.toString(), Files.size(file)),
+                new BackupResult(file.toString(), Files.size(file), List.copyOf(failuresByModel.keySet())),
                 result -> "Saved " + result.sizeBytes() + " bytes to " + result.file());
     }
 }

@@ -39,9 +39,10 @@ final class RebuildCommand implements Callable<Integer> {
         ClusterDirectory directory = new ClusterDirectory(clusterDirectory.getDirectory());
         ClusterSpec spec =
                 nodesFile == null ? directory.readDescription().cluster() : Yaml.read(nodesFile, ClusterSpec.class);
+        ClusterRebuilder rebuilder = ClusterRebuilder.open(directory, backupFile);
         output.printResult(
-                ClusterRebuilder.open(directory, backupFile).rebuildCluster(spec.nodes()),
-                description ->
+                rebuilder.rebuildCluster(spec.nodes()),
+                description -> rebuilder.backup().describeOmittedModels() +
                         "Created %d nodes. Move each directory under %s to its machine and run 'koru server' there.%nIf the lost nodes had an archive_directory, check each node.yaml.%n%s"
                                 .formatted(
                                         spec.nodes().size(),

@@ -1,5 +1,6 @@
 package dev.koru.cli.cluster;
 
+import dev.koru.server.backup.ClusterBackup;
 import dev.koru.cli.common.ExitCodes;
 import dev.koru.cli.common.OutputOptions;
 import dev.koru.cli.server.NodeDirectoryOption;
@@ -29,13 +30,14 @@ final class RestoreCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        ClusterBackup backup;
         try (NodeRecovery recovery = new NodeRecovery(nodeDirectory.getLayout())) {
-            recovery.restoreController(file);
+            backup = recovery.restoreController(file);
         }
         Path dataDirectory = nodeDirectory.getLayout().getDataDirectory();
         output.printResult(
                 new Result(file.toString()),
-                result -> "Restored " + file + " into " + dataDirectory
+                result -> backup.describeOmittedModels() + "Restored " + file + " into " + dataDirectory
                         + ". Start the nodes, and for each other controller run: koru node rejoin NAME --yes\n"
                         + RecoverCommand.CONTROLLER_NOTICE);
         return ExitCodes.SUCCESS;

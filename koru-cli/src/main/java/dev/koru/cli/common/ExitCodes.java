@@ -23,5 +23,8 @@ public final class ExitCodes {
     /** The rollback is saved, but some robots keep the model or have none to run. */
     public static final int REVERT_INCOMPLETE = 10;
 
+    /** The backup is saved and can be restored, but lacks the files of a model. */
+    public static final int BACKUP_INCOMPLETE = 11;
+
     private ExitCodes() {}
 }

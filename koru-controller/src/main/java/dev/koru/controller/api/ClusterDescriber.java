@@ -62,6 +62,11 @@ record ClusterDescriber(
                 .lostModelNames()
                 .forEach(name -> warnings.add("No reachable controller has the file of model " + name
                         + ". To supply it, run: koru model register FILE --name " + name));
+        missingCopies
+                .lostUnassignedNames()
+                .forEach(name -> warnings.add(("No reachable controller has the file of model %1$s, so backups lack it."
+                                + " Run 'koru model register FILE --name %1$s', or 'koru model delete %1$s' if it is unused.")
+                        .formatted(name)));
         return new ClusterStatus(
                 context.clusterId(),
                 context.nodeName(),

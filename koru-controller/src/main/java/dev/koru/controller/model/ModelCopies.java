@@ -40,9 +40,10 @@ public final class ModelCopies {
      * The models that controllers lack.
      *
      * @param lostModelNames the known-good and candidate models that no reachable controller holds, as after a restore
+     * @param lostUnassignedNames the other models that no reachable controller holds
      * @param modelNamesByNode the models that a node lacks and another one holds
      */
-    public record MissingCopies(List<String> lostModelNames, Map<String, List<String>> modelNamesByNode) {}
+    public record MissingCopies(List<String> lostModelNames, List<String> lostUnassignedNames, Map<String, List<String>> modelNamesByNode) {}
 
     private final NodeCaller nodes;
     private final Replica replica;
@@ -120,6 +121,13 @@ public final class ModelCopies {
                     }
                     return new MissingCopies(
                             assignedModels.stream()
+                                    .map(ModelManifest::getName)
+                                    .filter(name -> !availableNames.contains(name))
+                                    .toList(),
+                            models.stream()
+                                    // A controller that has verified all files may merely be slow to answer.
+                                    .filter(model -> incompleteNames.containsAll(controllerNames)
+                                            && !assignedModels.contains(model))
                                     .map(ModelManifest::getName)
                                     .filter(name -> !availableNames.contains(name))
                                     .toList(),

@@ -98,6 +98,24 @@ class ClusterServiceTest {
     }
 
     @Test
+    void warnsOfAnUnassignedModelThatNoControllerHas() throws IOException {
+        cluster.runSeconds(5);
+        ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).kill());
+        for (String name : ControllerCluster.NAMES) {
+            Controller.openModelStore(cluster.getMachine(name).getDisk().getRoot())
+                    .deleteModel(ControllerCluster.getDigest("v2"));
+            cluster.startController(name);
+        }
+        cluster.runSeconds(20);
+
+        assertThat(listWarnings()).singleElement().asString().contains("model v2, so backups lack it");
+
+        cluster.mutate((api, context) -> api.models().deleteModel(context, "v2", new ActionRequest(null)));
+        cluster.runSeconds(5);
+        assertThat(listWarnings()).isEmpty();
+    }
+
+    @Test
     void controllerThatCannotWriteItsLogIsUnhealthy() {
         String follower = ControllerCluster.listOthers(cluster.awaitLeader()).get(0);
         Controller controller = cluster.startController(follower);

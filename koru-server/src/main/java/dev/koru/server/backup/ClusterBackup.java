@@ -1,5 +1,9 @@
 package dev.koru.server.backup;
 
+import java.util.HashMap;
+import java.util.Optional;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.api.client.KoruClient;
@@ -38,10 +42,16 @@ import java.util.zip.ZipOutputStream;
 /**
  * A backup file: a ZIP archive of the controller state and the model files. The first release, and the API, yield the
  * state alone, which is a backup without models. Methods block.
+ *
+ * @param missingModelNames the models whose files no controller could supply when the archive was written
  */
-public record ClusterBackup(Path file, ControllerState state, boolean hasModels) {
+public record ClusterBackup(Path file, ControllerState state, boolean hasModels, List<String> missingModelNames) {
     private static final String STATE_ENTRY_NAME = "controller-state";
     private static final String MODEL_ENTRY_PREFIX = "models/";
+
+    /** An empty entry, followed by the model's name. The entries of that model's files may be absent or incomplete. */
+    private static final String MISSING_ENTRY_PREFIX = "missing/";
+
     private static final byte[] ZIP_MAGIC = {'P', 'K'};
 
     /** A model of the backup's state was deleted before its files were read, so the backup must start over. */
@@ -63,16 +73,22 @@ public record ClusterBackup(Path file, ControllerState state, boolean hasModels)
         void createFile(ContentWriter writer) throws IOException;
     }
 
-    /** Writes a backup of the running cluster, and starts over whenever a model is deleted before its files are read. */
-    public static void writeWithRetries(KoruClient client, FileCreator target) throws IOException {
+    /**
+     * Writes a backup of the running cluster, and starts over whenever a model is deleted before its files are read.
+     *
+     * @return by name, the models that the backup lacks because a file is unavailable, each with the cause
+     */
+    public static Map<String, String> writeWithRetries(KoruClient client, FileCreator target) throws IOException {
+        Map<String, String> failuresByModel = new LinkedHashMap<>();
         try {
-            target.createFile(stream -> write(client, stream));
+            target.createFile(stream -> failuresByModel.putAll(write(client, stream)));
+            return failuresByModel;
         } catch (ModelDeletedException outdatedState) {
-            writeWithRetries(client, target);
+            return writeWithRetries(client, target);
         }
     }
 
-    private static void write(KoruClient client, OutputStream target) throws IOException {
+    private static Map<String, String> write(KoruClient client, OutputStream target) throws IOException {
         byte[] state = client.call(ClusterEndpoints.CREATE_BACKUP);
         ZipOutputStream archive = new ZipOutputStream(new BufferedOutputStream(target, ModelStore.CHUNK_BYTES));
         archive.putNextEntry(new ZipEntry(STATE_ENTRY_NAME));
@@ -80,16 +96,25 @@ public record ClusterBackup(Path file, ControllerState state, boolean hasModels)
         archive.closeEntry();
         archive.setLevel(Deflater.NO_COMPRESSION);
         Set<String> writtenDigests = new HashSet<>();
+        Map<String, String> failuresByDigest = new HashMap<>();
+        Map<String, String> failuresByModel = new LinkedHashMap<>();
         for (ModelManifest model : Models.listStoredModels(StateCodec.readState(new ByteArrayInputStream(state)))) {
             for (String digest : Releases.getFileSizes(model).keySet()) {
                 if (writtenDigests.add(digest)) {
                     archive.putNextEntry(new ZipEntry(MODEL_ENTRY_PREFIX + digest));
-                    downloadFile(client, model.getName(), digest, archive);
+                    downloadFile(client, model.getName(), digest, archive)
+                            .ifPresent(failure -> failuresByDigest.put(digest, failure));
+                }
+                if (failuresByDigest.containsKey(digest)) {
+                    archive.putNextEntry(new ZipEntry(MISSING_ENTRY_PREFIX + model.getName()));
+                    failuresByModel.put(model.getName(), failuresByDigest.get(digest));
+                    break;
                 }
             }
         }
         archive.finish();
         archive.flush();
+        return failuresByModel;
     }
 
     /** Reads the state, and refuses the backup of a cluster other than {@code expectedClusterId}. */
@@ -108,11 +133,14 @@ public record ClusterBackup(Path file, ControllerState state, boolean hasModels)
         Validation.require(
                 clusterId.equals(expectedClusterId),
                 file + " is a backup of cluster " + clusterId + ", expected cluster " + expectedClusterId);
-        return new ClusterBackup(file, state, isArchive);
+        return new ClusterBackup(file, state, isArchive, isArchive ? readMissingModelNames(file) : List.of());
     }
 
-    /** Returns a sentence that names the models whose files this backup does not contain by design, or the empty string. */
+    /** Returns a sentence that names the models whose files this backup does not contain, or the empty string. */
     public String describeOmittedModels() {
+        if (!missingModelNames.isEmpty()) {
+            return "The backup lacks the files of the models " + missingModelNames + ".\n";
+        }
         List<String> names = Models.listStoredModels(state).stream()
                 .map(ModelManifest::getName)
                 .toList();
@@ -130,6 +158,9 @@ public record ClusterBackup(Path file, ControllerState state, boolean hasModels)
         try (ZipFile archive = new ZipFile(file.toFile())) {
             Set<String> copiedDigests = new HashSet<>();
             for (ModelManifest model : Models.listStoredModels(state)) {
+                if (missingModelNames.contains(model.getName())) {
+                    continue;
+                }
                 for (String digest : Releases.getFileSizes(model).keySet()) {
                     ZipEntry entry = archive.getEntry(MODEL_ENTRY_PREFIX + digest);
                     if (entry == null) {
@@ -155,16 +186,26 @@ public record ClusterBackup(Path file, ControllerState state, boolean hasModels)
         }
     }
 
+    private static List<String> readMissingModelNames(Path file) throws IOException {
+        try (ZipFile archive = new ZipFile(file.toFile())) {
+            return archive.stream()
+                    .map(ZipEntry::getName)
+                    .filter(name -> name.startsWith(MISSING_ENTRY_PREFIX))
+                    .map(name -> name.substring(MISSING_ENTRY_PREFIX.length()))
+                    .toList();
+        }
+    }
+
     private static ControllerState readState(InputStream input) throws IOException {
         try (input) {
             return StateCodec.readState(input);
         }
     }
 
-    private static void downloadFile(KoruClient client, String modelName, String digest, OutputStream target)
+    /** Returns the cause if the cluster has a majority and cannot supply the file intact. */
+    private static Optional<String> downloadFile(KoruClient client, String modelName, String digest, OutputStream target)
             throws IOException {
         MessageDigest hasher = ModelDigests.createHasher();
-        String remedy = ". If no controller has the file intact, run: koru model register FILE --name " + modelName;
         try {
             long offset = 0;
             byte[] page;
@@ -179,10 +220,10 @@ public record ClusterBackup(Path file, ControllerState state, boolean hasModels)
             if (!Models.hasStoredFile(current, digest)) {
                 throw new ModelDeletedException(modelName, e);
             }
-            throw new ApiException(e.code(), "cannot download model " + modelName + ": " + e.getMessage() + remedy);
+            return Optional.of(String.valueOf(e.getMessage()));
         }
-        if (!HexFormat.of().formatHex(hasher.digest()).equals(digest)) {
-            throw new IOException("a file of model " + modelName + " does not have digest " + digest + remedy);
-        }
+        return HexFormat.of().formatHex(hasher.digest()).equals(digest)
+                ? Optional.empty()
+                : Optional.of("a file does not have digest " + digest);
     }
 }
