@@ -30,6 +30,11 @@ public final class RecoveredRevocations {
                         recovered.getGeneration() == stamp.getGeneration() && !Stamps.isOlder(recovered, stamp));
     }
 
+    /** Returns whether a state of any generation was recovered that is more recent than {@code stamp}. */
+    public static boolean containsLaterStamp(Revocations current, Stamp stamp) {
+        return streamStamps(current).anyMatch(recovered -> Stamps.isOlder(stamp, recovered));
+    }
+
     /** Records {@code stamp}, and keeps the stamps of the other generations. It needs feature level 3. */
     public static Revocations addStamp(Revocations current, Stamp stamp) {
         List<Stamp> others = streamStamps(current)

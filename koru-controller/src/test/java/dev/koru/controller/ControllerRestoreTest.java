@@ -637,6 +637,41 @@ class ControllerRestoreTest {
         assertThat(cluster.getReleaseStatus().state()).isEqualTo(RolloutState.RUNNING);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void baselineOfAModelWhoseCanaryRollbackHasReturnedNeedsARobotThatReportsIt(boolean backupHasRollout)
+            throws IOException {
+        byte[] earlierBackup = createBackup();
+        cluster.startRelease();
+        byte[] backup = backupHasRollout ? createBackup() : earlierBackup;
+        cluster.await(cluster.requestRollback(cluster.awaitLeader()));
+        cluster.runSeconds(5);
+        restoreBackup("c1", backup);
+        cluster.startController("c1");
+        cluster.runSeconds(60);
+        Runnable baseline = () -> cluster.mutate(
+                (api, context) -> api.models().setBaseline(context, "v2", BaselineRequest.of(Selector.ALL, true)));
+
+        assertFails(ErrorCode.CONFLICT, "was rolled back after the backup", baseline::run);
+
+        int controlId = IntStream.range(0, 40)
+                .filter(cohortId ->
+                        cluster.awaitView().getDesiredState(cohortId).getRevokedDigestsCount() == 0)
+                .findFirst()
+                .orElseThrow();
+        cluster.getEdge()
+                .setObservedModels(ObservedModels.newBuilder()
+                        .addCounts(ObservedModels.Count.newBuilder()
+                                .setCohortId(controlId)
+                                .setModelId(ModelDigests.toModelId(ControllerCluster.getDigest("v2")))
+                                .setConnectedRobotCount(1))
+                        .build());
+        cluster.runSeconds(2);
+        baseline.run();
+        cluster.runSeconds(1);
+        assertThat(isRunning(controlId, "v2")).isTrue();
+    }
+
     private void setBaseline(String model) {
         cluster.mutate(
                 (api, context) -> api.models().setBaseline(context, model, BaselineRequest.of(Selector.ALL, false)));

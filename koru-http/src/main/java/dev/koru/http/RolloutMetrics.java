@@ -1,6 +1,5 @@
 package dev.koru.http;
 
-import java.util.HashSet;
 import dev.koru.api.ControllerApi;
 import dev.koru.api.model.ModelInfo;
 import dev.koru.api.robot.RobotCounts;
@@ -14,6 +13,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,9 +90,10 @@ final class RolloutMetrics {
                     .map(infos -> infos.stream().filter(ModelInfo::recalled).toList())
                     .filter(recalled -> recalled.stream()
                             .allMatch(model -> model.baseline() || !unreadDigests.contains(model.digest())))
-                    .flatMap(recalled -> readValue(sites).map(counts -> recalled.stream()
-                            .mapToInt(model -> countRecalledRobots(model, statuses, counts))
-                            .sum()))
+                    .flatMap(recalled -> readValue(sites)
+                            .map(counts -> recalled.stream()
+                                    .mapToInt(model -> countRecalledRobots(model, statuses, counts))
+                                    .sum()))
                     .ifPresent(count -> addValue("koru.recall.unreverted.robots", Tags.empty(), count));
         });
         List<RobotCounts> counts = readValue(sites).orElse(List.of());

@@ -1,7 +1,6 @@
 package dev.koru.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ControllerApi;
@@ -29,8 +28,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class UnrevertedGaugeTest {
     private final List<String> queriedIds = new ArrayList<>();
@@ -150,7 +147,8 @@ class UnrevertedGaugeTest {
                 createStub(
                         RolloutApi.class,
                         (method, arguments) -> method.equals("getProgress")
-                                ? queryPartitions(readProgress((String) arguments[0]), partitionDown || progressUnavailable)
+                                ? queryPartitions(
+                                        readProgress((String) arguments[0]), partitionDown || progressUnavailable)
                                 : CompletableFuture.completedFuture(listRollouts())),
                 "robots",
                 createStub(RobotApi.class, (method, arguments) -> queryPartitions(sites, partitionDown)),

@@ -1,15 +1,15 @@
 package dev.koru.cli.cluster;
 
-import java.util.Map;
-import java.util.List;
-import dev.koru.cli.common.ExitCodes;
 import dev.koru.api.client.KoruClient;
 import dev.koru.cli.common.ApiCommand;
+import dev.koru.cli.common.ExitCodes;
 import dev.koru.cli.common.OutputFiles;
 import dev.koru.server.backup.ClusterBackup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 

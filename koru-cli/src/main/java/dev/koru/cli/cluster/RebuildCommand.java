@@ -42,8 +42,8 @@ final class RebuildCommand implements Callable<Integer> {
         ClusterRebuilder rebuilder = ClusterRebuilder.open(directory, backupFile);
         output.printResult(
                 rebuilder.rebuildCluster(spec.nodes()),
-                description -> rebuilder.backup().describeOmittedModels() +
-                        "Created %d nodes. Move each directory under %s to its machine and run 'koru server' there.%nIf the lost nodes had an archive_directory, check each node.yaml.%n%s"
+                description -> rebuilder.backup().describeOmittedModels()
+                        + "Created %d nodes. Move each directory under %s to its machine and run 'koru server' there.%nIf the lost nodes had an archive_directory, check each node.yaml.%n%s"
                                 .formatted(
                                         spec.nodes().size(),
                                         directory.getNodesDirectory(),

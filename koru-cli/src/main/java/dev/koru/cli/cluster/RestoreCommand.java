@@ -1,10 +1,10 @@
 package dev.koru.cli.cluster;
 
-import dev.koru.server.backup.ClusterBackup;
 import dev.koru.cli.common.ExitCodes;
 import dev.koru.cli.common.OutputOptions;
 import dev.koru.cli.server.NodeDirectoryOption;
 import dev.koru.server.NodeRecovery;
+import dev.koru.server.backup.ClusterBackup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

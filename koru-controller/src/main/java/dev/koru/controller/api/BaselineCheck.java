@@ -5,6 +5,7 @@ import dev.koru.api.ErrorCode;
 import dev.koru.controller.gate.PartitionTracker;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.state.CanaryRollbacks;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.DesiredStates;
@@ -45,15 +46,46 @@ final class BaselineCheck {
     CompletableFuture<ControllerState> checkAndSave(Command.Builder command, Consumer<ControllerState> preparation) {
         return requests.prepareAndSave(command, state -> {
             preparation.accept(state);
-            if (command.getConfirmed()) {
-                return CompletableFuture.completedFuture(command);
+            return checkLostRollback(state, command).thenCompose(checked -> checkConfirmation(state, command));
+        });
+    }
+
+    private CompletableFuture<Command.Builder> checkConfirmation(ControllerState state, Command.Builder command) {
+        if (command.getConfirmed()) {
+            return CompletableFuture.completedFuture(command);
+        }
+        return findChanges(state, command).thenApply(changes -> {
+            if (!changes.listChanges().isEmpty()) {
+                throw ApiException.unconfirmed("the baseline", changes.describeChanges());
             }
-            return findChanges(state, command).thenApply(changes -> {
-                if (!changes.listChanges().isEmpty()) {
-                    throw ApiException.unconfirmed("the baseline", changes.describeChanges());
-                }
-                return command;
-            });
+            return command;
+        });
+    }
+
+    /** A rolled-back model cannot be a baseline, also if a restore has lost the rollback and only its canaries have it again. */
+    private CompletableFuture<Void> checkLostRollback(ControllerState state, Command.Builder command) {
+        if (!command.hasSetBaseline() && !command.getRegisterModel().getBaseline()) {
+            return CompletableFuture.allOf();
+        }
+        String digest = command.hasSetBaseline()
+                ? command.getSetBaseline().getDigest()
+                : command.getRegisterModel().getManifest().getDigest();
+        long modelId = ModelDigests.toModelId(digest);
+        return requests.callOnReplica(tracker::listObservedModels).thenAccept(partitions -> {
+            BitSet reportingCohorts = Cohorts.toSet(partitions.stream()
+                    .flatMap(observed -> observed.getCountsList().stream())
+                    .filter(count -> count.getModelId() == modelId)
+                    .mapToInt(ObservedModels.Count::getCohortId));
+            BitSet unproven = CanaryRollbacks.findUnprovenCohorts(state, digest, reportingCohorts);
+            if (command.hasSetBaseline()) {
+                unproven.and(Cohorts.toSet(command.getSetBaseline().getCohortIdsList()));
+            }
+            if (!unproven.isEmpty()) {
+                throw ApiException.conflict(
+                        "the model was rolled back after the backup, and no robot has reported it in "
+                                + Cohorts.describeSet(state.getInventory(), unproven)
+                                + "; declare the model that they run, and use 'koru rollout retry' for this one");
+            }
         });
     }
 

@@ -43,7 +43,10 @@ public final class ModelCopies {
      * @param lostUnassignedNames the other models that no reachable controller holds
      * @param modelNamesByNode the models that a node lacks and another one holds
      */
-    public record MissingCopies(List<String> lostModelNames, List<String> lostUnassignedNames, Map<String, List<String>> modelNamesByNode) {}
+    public record MissingCopies(
+            List<String> lostModelNames,
+            List<String> lostUnassignedNames,
+            Map<String, List<String>> modelNamesByNode) {}
 
     private final NodeCaller nodes;
     private final Replica replica;

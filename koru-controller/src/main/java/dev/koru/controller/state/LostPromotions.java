@@ -105,7 +105,7 @@ final class LostPromotions {
     }
 
     /** Returns whether a restore has ended {@code rollout} before its promotion. A baseline may have promoted it since. */
-    static boolean mayHaveLostPromotion(ControllerState.Builder state, RolloutRecord rollout) {
+    static boolean mayHaveLostPromotion(ControllerStateOrBuilder state, RolloutRecord rollout) {
         return isInterrupted(state, rollout)
                 && (rollout.getState() != RolloutRecord.State.PROMOTED || wasPromotedSinceRestore(state, rollout));
     }
@@ -166,7 +166,7 @@ final class LostPromotions {
     }
 
     /** Returns whether a restore has cleared a history in which {@code digest} does not occur. */
-    private static boolean lacksPromotion(Lineage lineage, String digest) {
+    static boolean lacksPromotion(Lineage lineage, String digest) {
         Lineage lastKnown = ClearedHistories.getLastKnownLineage(lineage);
         return lineage.getPromotionsCount() == 0
                 && lastKnown.getPromotionsCount() > 0
@@ -229,7 +229,7 @@ final class LostPromotions {
                         Rollouts.getCanaryCohorts(rollout));
     }
 
-    private static boolean wasPromotedSinceRestore(ControllerState.Builder state, RolloutRecord rollout) {
+    private static boolean wasPromotedSinceRestore(ControllerStateOrBuilder state, RolloutRecord rollout) {
         return Withdrawal.listDecisions(state, rollout).stream()
                 .anyMatch(decision -> decision.getKind() == DecisionRecord.Kind.PROMOTE
                         && decision.getStamp().getGeneration()

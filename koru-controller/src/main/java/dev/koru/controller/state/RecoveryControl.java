@@ -58,7 +58,7 @@ public final class RecoveryControl {
                                 reason))
                         .setReason(reason)
                         .setConfirmed(true)
-                        .setRecoverRevocations(view)
+                        .setRecoverRevocations(CanaryRollbacks.extendRevocations(state, view))
                         .build());
     }
 
@@ -189,7 +189,7 @@ public final class RecoveryControl {
     }
 
     /** Only a baseline after a restore follows another model without a rollout. The oldest model is never one. */
-    private static boolean isLateBaseline(Lineage lineage, Lineage.Promotion promotion) {
+    static boolean isLateBaseline(Lineage lineage, Lineage.Promotion promotion) {
         return promotion.getRolloutId() == 0 && !lineage.getPromotions(0).equals(promotion);
     }
 

@@ -59,6 +59,11 @@ public final class ReportedPromotions {
         recordReports(state, reports.build());
     }
 
+    static boolean hasModel(ControllerStateOrBuilder state, String digest) {
+        return state.getReportedPromotionsMap().values().stream()
+                .anyMatch(report -> report.getDigest().equals(digest));
+    }
+
     /** Returns the cohorts that had the model of the rollback {@code order} from another rollout, after the order was issued. */
     static BitSet findRetriedCohorts(ControllerStateOrBuilder state, RevertOrder order) {
         if (order.getRolloutId() == 0) {

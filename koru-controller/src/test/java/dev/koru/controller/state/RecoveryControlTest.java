@@ -332,11 +332,12 @@ class RecoveryControlTest {
         assertThat(fixture.getDesiredState(0).getRevokedDigestsList()).containsExactly("v2");
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void rollbackOfAnEarlyStageThatOnlyAViewReturnsPrevailsInAllTargets() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void rollbackOfAnEarlyStageThatOnlyAViewReturnsPrevailsInAllTargets(boolean backupHasRollout) {
+        ControllerState earlierBackup = fixture.getState();
         fixture.startRollout("release", "v2", false);
-        ControllerState backup = fixture.getState();
+        ControllerState backup = backupHasRollout ? fixture.getState() : earlierBackup;
         fixture.rollBack("release");
         ViewUpdate view = captureAssignments();
         fixture.setState(Generations.createRecoveredState(backup, Instant.EPOCH));
@@ -344,8 +345,45 @@ class RecoveryControlTest {
 
         fixture.setState(recoverView(fixture.getState(), view));
 
-        assertThat(fixture.formatDesiredModels()).startsWith("v1 v1");
-        assertAll(() -> assertThat(fixture.formatDesiredModels()).doesNotContain("v2"));
+        assertThat(fixture.formatDesiredModels()).startsWith("v1 v1 v1 v1 v1 v1");
+    }
+
+    @Test
+    void viewOfAnEarlyRollbackSparesTheOtherTargetsIfARobotHasReportedTheRetry() {
+        fixture.startRollout("release", "v2", false);
+        ControllerState backup = fixture.getState();
+        fixture.rollBack("release");
+        ViewUpdate view = captureAssignments();
+        fixture.setState(Generations.createRecoveredState(backup, Instant.EPOCH));
+        fixture.setBaseline("v2", 0, 1, 2, 3, 4, 5);
+        fixture.applyCommand(command -> command.setRecordPromotions(PromotionReports.newBuilder()
+                .addReports(PromotionReport.newBuilder()
+                        .setStableCohortId(StableIds.getStableCohortId(
+                                backup.getInventory().getTable(), 5))
+                        .setDigest(view.getAssignments().getStatesList().stream()
+                                .flatMap(desired -> desired.getRevokedDigestsList().stream())
+                                .findFirst()
+                                .orElseThrow())
+                        .setRolloutId(99)
+                        .setStamp(view.getStamp().toBuilder().setIndex(999)))));
+
+        fixture.setState(recoverView(fixture.getState(), view));
+
+        assertThat(fixture.formatDesiredModels()).startsWith("v1 v1 v2 v2 v2 v2");
+    }
+
+    @Test
+    void viewOfACohortRollbackSparesTheOtherTargets() {
+        fixture.startRollout("release", "v2", false);
+        ControllerState backup = fixture.getState();
+        fixture.rollBack("release", 0);
+        ViewUpdate view = captureAssignments();
+        fixture.setState(Generations.createRecoveredState(backup, Instant.EPOCH));
+        fixture.setBaseline("v2", 0, 1, 2, 3, 4, 5);
+
+        fixture.setState(recoverView(fixture.getState(), view));
+
+        assertThat(fixture.formatDesiredModels()).startsWith("v1 v2 v2 v2 v2 v2");
     }
 
     @Test

@@ -1,9 +1,5 @@
 package dev.koru.server.backup;
 
-import java.util.HashMap;
-import java.util.Optional;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.api.client.KoruClient;
@@ -29,9 +25,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
@@ -203,8 +203,8 @@ public record ClusterBackup(Path file, ControllerState state, boolean hasModels,
     }
 
     /** Returns the cause if the cluster has a majority and cannot supply the file intact. */
-    private static Optional<String> downloadFile(KoruClient client, String modelName, String digest, OutputStream target)
-            throws IOException {
+    private static Optional<String> downloadFile(
+            KoruClient client, String modelName, String digest, OutputStream target) throws IOException {
         MessageDigest hasher = ModelDigests.createHasher();
         try {
             long offset = 0;
