@@ -201,8 +201,11 @@ final class ModelSlots {
 
     private static void adoptSlot(ModelSlot.Builder slot, Directive directive) {
         if (!slot.hasCohortId() || slot.getCohortId() != directive.getStableCohortId()) {
-            slot.setCohortId(directive.getStableCohortId())
-                    .setRolloutId(RevertOrders.getFallbackRolloutId(directive.getDesired(), slot.getDigest()));
+            slot.setCohortId(directive.getStableCohortId());
+            // The directive names no rollout for an older fallback. Usually the same one promoted it in both cohorts.
+            if (!directive.getDesired().getOlderFallbackDigestsList().contains(slot.getDigest())) {
+                slot.setRolloutId(RevertOrders.getFallbackRolloutId(directive.getDesired(), slot.getDigest()));
+            }
         }
         slot.clearUnlisted();
     }

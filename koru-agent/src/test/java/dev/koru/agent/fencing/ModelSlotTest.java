@@ -1,5 +1,7 @@
 package dev.koru.agent.fencing;
 
+import dev.koru.protocol.wire.Directive;
+import dev.koru.agent.storage.AgentState;
 import static dev.koru.agent.FakeCluster.MODEL_A;
 import static dev.koru.agent.FakeCluster.MODEL_B;
 import static dev.koru.agent.FakeCluster.MODEL_C;
@@ -103,6 +105,26 @@ class ModelSlotTest extends SingleRobotFixture {
         robot.assertCondition(Condition.CONDITION_OUT_OF_SERVICE);
         cluster.granting = true;
         robot.waitForModel(MODEL_C, 2);
+    }
+
+    @Test
+    void unsavedRollbackCoversAnOlderFallbackThatTheRobotHasFromItsFormerCohort() {
+        AgentState.Builder state = AgentState.newBuilder().setCohortId(1);
+        state.getKnownGoodBuilder().setDigest(MODEL_B.getDigest()).setCohortId(0);
+        state.addFallbacksBuilder().setDigest(MODEL_A.getDigest()).setCohortId(0).setRolloutId(ROLLOUT_ID);
+        ModelSlots.applyDirective(
+                state,
+                Directive.newBuilder()
+                        .setStableCohortId(1)
+                        .setDesired(createStableState(MODEL_C, MODEL_B).toBuilder()
+                                .addOlderFallbackDigests(MODEL_A.getDigest()))
+                        .build());
+        assertThat(state.getKnownGood().getDigest()).isEqualTo(MODEL_A.getDigest());
+
+        state.addHeldOrdersBuilder().setDigest(MODEL_A.getDigest()).setRolloutId(ROLLOUT_ID);
+        ModelSlots.applyHeldOrders(state);
+
+        assertThat(state.hasKnownGood()).isFalse();
     }
 
     @Test
