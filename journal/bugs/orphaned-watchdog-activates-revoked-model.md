@@ -13,4 +13,5 @@ instead would never let a hook of over 20 s complete.
 
 **Test.** `HookSwitchTest`, which also runs hooks that fail, hang and outlive their agent at random.
 
-**Cost.** A hook of the previous agent is not recognized if `agent.yaml` has changed its command meanwhile.
+**A second form.** A hook was not recognized if `agent.yaml` had changed its command meanwhile. A hook's environment now has a hash of its command line, which does not match that of a program that inherits it.
+`HookRunnerTest.findsAHookThatIsNoLongerConfiguredButNotTheProgramsThatItStarts` shows it. The hook of an earlier release lacks the hash.

@@ -23,6 +23,9 @@ public final class HookRunner {
 
     private static final List<String> TIMEOUT_COMMAND = List.of("timeout", "-s", "KILL");
 
+    /** Identifies a hook after a change of its configuration. A program that inherits the value has another command. */
+    private static final String COMMAND_HASH_VARIABLE = "KORU_HOOK_COMMAND_HASH";
+
     /** With these, a program that a hook starts could replace the agent as the unit's main process, or feed its watchdog. */
     private static final List<String> NOTIFICATION_VARIABLES =
             List.of("NOTIFY_SOCKET", "WATCHDOG_USEC", "WATCHDOG_PID");
@@ -55,7 +58,9 @@ public final class HookRunner {
         arguments.addAll(command);
         Execution execution = new Execution(command.get(0), onExit);
         try {
-            Process process = createProcessBuilder(arguments, variables).start();
+            ProcessBuilder builder = createProcessBuilder(arguments, variables);
+            builder.environment().put(COMMAND_HASH_VARIABLE, hashCommand(command));
+            Process process = builder.start();
             execution.process = process;
             process.getOutputStream().close();
             process.onExit().thenRun(() -> execution.finish(process.exitValue(), "exit code " + process.exitValue()));
@@ -68,15 +73,24 @@ public final class HookRunner {
     /** Returns the running hooks and watchdogs of this agent directory, whichever agent started them. */
     List<ProcessHandle> findProcesses() {
         return ProcessTrees.findProcesses(
-                workingDirectory, arguments -> WatchdogProcess.isWatchdog(arguments) || isHook(arguments));
+                workingDirectory,
+                (process, arguments) -> WatchdogProcess.isWatchdog(arguments) || isHook(process, arguments));
     }
 
-    private boolean isHook(List<String> arguments) {
+    /** The hooks of earlier releases lack {@link #COMMAND_HASH_VARIABLE}. */
+    private boolean isHook(ProcessHandle process, List<String> arguments) {
         int prefixSize = TIMEOUT_COMMAND.size();
-        return arguments.size() > prefixSize + 1
-                && arguments.subList(0, prefixSize).equals(TIMEOUT_COMMAND)
-                && List.of(hooks.preload(), hooks.activate(), hooks.safeStop())
-                        .contains(arguments.subList(prefixSize + 1, arguments.size()));
+        if (arguments.size() <= prefixSize + 1
+                || !arguments.subList(0, prefixSize).equals(TIMEOUT_COMMAND)) {
+            return false;
+        }
+        List<String> command = arguments.subList(prefixSize + 1, arguments.size());
+        return List.of(hooks.preload(), hooks.activate(), hooks.safeStop()).contains(command)
+                || ProcessTrees.hasVariable(process, COMMAND_HASH_VARIABLE, hashCommand(command));
+    }
+
+    private static String hashCommand(List<String> command) {
+        return Integer.toHexString(command.hashCode());
     }
 
     Map<String, String> createModelVariables(String digest) {

@@ -8,7 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 
 /** Finds and kills the processes of hooks and watchdogs through Linux's {@code /proc}. */
 final class ProcessTrees {
@@ -17,13 +17,20 @@ final class ProcessTrees {
     private ProcessTrees() {}
 
     /** Returns the processes that run in {@code directory} and whose command line matches {@code filter}. */
-    static List<ProcessHandle> findProcesses(Path directory, Predicate<List<String>> filter) {
+    static List<ProcessHandle> findProcesses(Path directory, BiPredicate<ProcessHandle, List<String>> filter) {
         return ProcessHandle.allProcesses()
                 .filter(process -> runsIn(process, directory))
                 .filter(process -> readFile(process, "cmdline")
-                        .filter(line -> filter.test(List.of(line.split("\0"))))
+                        .filter(line -> filter.test(process, List.of(line.split("\0"))))
                         .isPresent())
                 .toList();
+    }
+
+    /** Returns true if {@code process} was started with that value of the environment variable {@code name}. */
+    static boolean hasVariable(ProcessHandle process, String name, String value) {
+        return readFile(process, "environ")
+                .filter(content -> List.of(content.split("\0")).contains(name + "=" + value))
+                .isPresent();
     }
 
     /**

@@ -1,7 +1,5 @@
 package dev.koru.agent.fencing;
 
-import dev.koru.protocol.wire.Directive;
-import dev.koru.agent.storage.AgentState;
 import static dev.koru.agent.FakeCluster.MODEL_A;
 import static dev.koru.agent.FakeCluster.MODEL_B;
 import static dev.koru.agent.FakeCluster.MODEL_C;
@@ -11,8 +9,10 @@ import static dev.koru.agent.FakeCluster.createStableState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.agent.SingleRobotFixture;
+import dev.koru.agent.storage.AgentState;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.DesiredState;
+import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RobotStatus.Condition;
 import java.io.IOException;
@@ -111,7 +111,10 @@ class ModelSlotTest extends SingleRobotFixture {
     void unsavedRollbackCoversAnOlderFallbackThatTheRobotHasFromItsFormerCohort() {
         AgentState.Builder state = AgentState.newBuilder().setCohortId(1);
         state.getKnownGoodBuilder().setDigest(MODEL_B.getDigest()).setCohortId(0);
-        state.addFallbacksBuilder().setDigest(MODEL_A.getDigest()).setCohortId(0).setRolloutId(ROLLOUT_ID);
+        state.addFallbacksBuilder()
+                .setDigest(MODEL_A.getDigest())
+                .setCohortId(0)
+                .setRolloutId(ROLLOUT_ID);
         ModelSlots.applyDirective(
                 state,
                 Directive.newBuilder()
