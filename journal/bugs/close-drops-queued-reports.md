@@ -10,4 +10,4 @@ and `detach`. A close on overflow detaches too. A close without a connection rec
 
 **Test.** The tests of both clients.
 
-**Cost.** A close can take 2 s. If no agent runs then, nothing records the gap.
+**Cost.** A close can take 2 s. If no agent runs then, the next one reads the gap [from a file](shutdown-loses-last-reports.md).

@@ -10,4 +10,5 @@
 
 **Test.** `ReleaseCommandsIT.filesOfARecalledReleaseCannotBeRegisteredInAnotherOrder`.
 
-**Limit.** The check precedes the log, so two simultaneous registrations can both pass.
+**A second form.** The check preceded the log, so two simultaneous registrations could both pass. From feature level 6 the replicas repeat it
+(`ModelControlTest.secondOfTwoSimultaneousRegistrationsOfTheSameFilesIsRefused`).

@@ -28,6 +28,7 @@ import dev.koru.controller.proto.RegisterModel;
 import dev.koru.controller.proto.SetBaseline;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Commands;
+import dev.koru.controller.state.DuplicateReleases;
 import dev.koru.controller.state.ModelChanges;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.SigningKeys;
@@ -35,7 +36,6 @@ import dev.koru.controller.state.StoredDocuments;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.ModelManifest;
-import dev.koru.protocol.wire.ReleaseFile;
 import dev.koru.runtime.BlockingCall;
 import dev.koru.runtime.Cancellable;
 import dev.koru.security.TrustRoots;
@@ -44,7 +44,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -236,21 +235,6 @@ public final class ModelService implements ModelApi {
                         .toList());
     }
 
-    /** Another order of a release's files gives another digest, to which its verdict and its recall would not apply. */
-    private static void checkFileOrder(ControllerState state, ModelManifest manifest) {
-        if (manifest.getFilesCount() == 0
-                || Models.findIndex(state, manifest.getDigest()).isPresent()) {
-            return;
-        }
-        Set<ReleaseFile> files = Set.copyOf(manifest.getFilesList());
-        for (ModelRecord model : state.getModelsList()) {
-            if (files.equals(Set.copyOf(model.getManifest().getFilesList()))) {
-                throw ApiException.conflict("release '" + model.getManifest().getName()
-                        + "' is already registered with the same files in another order");
-            }
-        }
-    }
-
     /** A blocking step of an upload. */
     private interface UploadStep {
         void run() throws IOException;
@@ -286,7 +270,7 @@ public final class ModelService implements ModelApi {
                     .setRegisterModel(
                             RegisterModel.newBuilder().setManifest(manifest).setBaseline(request.baseline()));
             return requests.readState()
-                    .thenAccept(state -> checkFileOrder(state, manifest))
+                    .thenAccept(state -> DuplicateReleases.checkFileOrder(state, manifest))
                     .thenCompose(checked -> requests.saveCommand(
                             Commands.createCommand(context.actor()).setAnnounceModel(manifest)))
                     .thenCompose(announced -> copies.awaitMajority(manifest))

@@ -42,6 +42,10 @@ final class ModelControl {
         ControllerState.Builder state = transaction.getState();
         String digest = command.getManifest().getDigest();
         Models.checkUniqueness(state, command.getManifest());
+        if (transaction.hasSixthLevel()) {
+            // The proposer's check misses a registration that is in progress.
+            DuplicateReleases.checkFileOrder(state, command.getManifest());
+        }
         removeAnnouncement(state, digest);
         if (Models.findIndex(state, digest).isEmpty()) {
             state.addModels(ModelRecord.newBuilder()

@@ -69,6 +69,21 @@ class ModelControlTest {
     }
 
     @Test
+    void secondOfTwoSimultaneousRegistrationsOfTheSameFilesIsRefused() {
+        registerRelease("first", "a.onnx", "b.onnx");
+
+        assertFails(ErrorCode.CONFLICT, "in another order", () -> registerRelease("second", "b.onnx", "a.onnx"));
+        registerRelease("first", "a.onnx", "b.onnx");
+    }
+
+    private void registerRelease(String name, String... paths) {
+        ModelManifest.Builder release = ModelManifest.newBuilder().setName(name).setDigest(name);
+        List.of(paths).forEach(path -> release.addFilesBuilder().setPath(path).setDigest(path));
+        fixture.applyCommand(
+                command -> command.setRegisterModel(RegisterModel.newBuilder().setManifest(release)));
+    }
+
+    @Test
     void recallCoversCohortsOfALaterTask() {
         fixture.recallModel("v1");
         fixture.addSite("c", "weld");
