@@ -9,7 +9,7 @@
 **Fix.** A new connection belongs to the new program once it has reported for 0.5 s, or if it is open when the hook succeeds. Its first report is deferred until then, so that a candidate's
 collision in it still counts. Later reports of other connections are queued behind it.
 
-**Elsewhere.** A revert had no detection, so the restarted old model's events counted for the candidate until the hook exited. It now has the same.
+**Elsewhere.** A model tester of the clients part found that a revert had no detection, so the restarted old model's events counted for the candidate until the hook exited. It now has the same.
 
 **Test.** `HookSwitchTest.exitHandlerWithItsOwnConnectionReportsUnderTheOldModel` and its neighbours, through the real socket.
 

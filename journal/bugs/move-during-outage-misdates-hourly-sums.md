@@ -6,7 +6,7 @@
 
 **Cause.** A partition dated each move to its own configuration entry.
 
-**Fix.** From feature level 5, the view has the time of the last import that moved a robot, and hourly sums use that. The partition's leader raises it to the last time at which its view was current, so a controller's slow wall clock misdates no move in a running partition. The gate, timelines and posted incidents keep the entry's time.
+**Fix.** From feature level 5, the view has the time of the last import that moved a robot, and hourly sums use that. The partition's leader raises it to the last time at which its view was current, so a controller's slow wall clock misdates no move in a running partition. Posted incidents use that time too (`MovedRobotTest.incidentDuringAnOutageHasTheCohortOfItsTime`). The gate and timelines keep the entry's time.
 
 **Open.** Of several such imports in one outage, all get the time of the last. A time for each robot would add to every node's inventory, and was not tried. `ReportExportTest.datesEachOfSeveralImportsDuringAnOutage` shows it.
 

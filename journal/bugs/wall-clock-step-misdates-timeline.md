@@ -14,5 +14,6 @@ all replicas are down, so `TimelineClock` keeps its last 64 offsets from the wal
 **Cost.** A backlog from before the last contact is ignored too, if the robot has not reported since and restarts before it has sent it.
 
 **Remains.** A step that leaves the reports within the time without contact. A robot that changed its model 100 s earlier, and one whose clock stepped forward by 100 s, send the same.
-Only a server's wall clock, saved by the agent, could tell them apart. That was rejected: a gateway with a wrong clock would then misdate the critical events of all its robots.
+No rule can tell them apart from what released agents send. Two extensions of the protocol could, and neither was built. The agent could save a server's wall clock, but a gateway with a wrong one would then
+misdate the critical events of all its robots. Or each block could carry its distance from its boot's last contact, which changes the spool, the frames and the log's batches.
 `ModelTimelineTest.changeWithoutAConnectionKeepsItsTimeDespiteAStepOfTheWallClock` is the expected failure.

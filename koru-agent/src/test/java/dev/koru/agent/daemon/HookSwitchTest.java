@@ -335,6 +335,24 @@ class HookSwitchTest implements ControlProcess.Listener {
         assertAll(() -> assertThat(events).contains("started new after report 1"));
     }
 
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void reportsAfterTheRevertOfAFrozenAgentsWatchdogHaveTheOldModel() throws Exception {
+        SocketChannel reporter = startReporter();
+        runCandidate("good");
+        writeHook("activate", "[[ ! -e reverted ]] || await release; switch; touch reverted");
+        events.clear();
+        runOnLoop(() -> {
+            applyAssignment(createPermit("good", 0, 2000));
+            waitForFile("reverted");
+        });
+
+        ReportSocket.sendReport(reporter);
+
+        assertThat(readFile("running")).isEqualTo("good");
+        assertAll(() -> assertThat(events).containsAnyOf("started good after report 1", "running good"));
+    }
+
     private void reportDuringHook(String hook) throws Exception {
         SocketChannel reporter = startReporter();
         startSlowSwitch("new", hook);

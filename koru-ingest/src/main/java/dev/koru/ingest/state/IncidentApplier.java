@@ -8,6 +8,7 @@ import dev.koru.protocol.report.MetricKey;
 import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.MetricReading;
 import dev.koru.protocol.report.ReportCodec;
+import dev.koru.protocol.wire.CohortDeparture;
 import dev.koru.protocol.wire.IncidentContext;
 import dev.koru.protocol.wire.IncidentPosting;
 import dev.koru.protocol.wire.RobotStatus;
@@ -49,23 +50,36 @@ final class IncidentApplier {
         IncidentContext.Builder context =
                 IncidentContext.newBuilder().setCounted(state.incidentKeys.containsKey(incident.getKeyHash()));
         state.robots.findRobot(incident.getRobotName()).ifPresent(robot -> {
-            robot.findDepartureAfter(incident.getEpochMillis()).ifPresent(context::setDeparture);
+            robot.departures.stream()
+                    .map(IncidentApplier::dateToImport)
+                    .filter(departure -> departure.getEpochMillis() > incident.getEpochMillis())
+                    .findFirst()
+                    .ifPresent(context::setDeparture);
             RobotStatus status = robot.getStatus();
             robot.timeline
                     .findChangeBefore(incident.getEpochMillis(), modelId -> getPriority(state, status, modelId))
                     .ifPresent(change ->
                             context.setModelId(change.getModelId()).setModelEpochSeconds(change.getEpochSeconds()));
             // The time stays that of the timeline, so that later evidence of another partition wins.
-            if (leaseMillis > 0
-                    && status != null
-                    && ModelRuns.needsLease(status)
-                    && context.getModelId() == status.getRunningModelId()
-                    && incident.getEpochMillis()
-                            > state.toEpochMillis(robot.getLastSeenMillis().orElseThrow()) + leaseMillis) {
-                context.setModelId(status.getKnownGoodModelId());
-            }
+            CanarySilence.findCurrentSilence(state, robot, Long.MAX_VALUE)
+                    .filter(silence ->
+                            silence.isLeaseExpired(context.getModelId(), incident.getEpochMillis(), leaseMillis))
+                    .or(() -> Optional.ofNullable(robot.endedSilence)
+                            .filter(silence ->
+                                    silence.isLeaseExpired(context.getModelId(), incident.getEpochMillis(), leaseMillis)
+                                            && !robot.timeline.isObserved(incident.getEpochMillis())))
+                    .ifPresent(silence -> context.setModelId(silence.status().getKnownGoodModelId()));
         });
         return context.build();
+    }
+
+    /** After an outage, the partition's own entry is later than the move. */
+    private static CohortDeparture dateToImport(CohortDeparture departure) {
+        return departure.hasImportEpochMillis()
+                ? departure.toBuilder()
+                        .setEpochMillis(departure.getImportEpochMillis())
+                        .build()
+                : departure;
     }
 
     /**

@@ -77,6 +77,11 @@ final class ModelRuns {
         return changes;
     }
 
+    boolean isObserved(long seconds) {
+        int index = findRunIndex(seconds);
+        return index >= 0 && runs.get(index).lastSeconds >= seconds;
+    }
+
     /**
      * The rule of feature level 5 for a status. It does not precede an earlier status of its boot, and the reports that have
      * overtaken it are added again, so that they date the return of their model.

@@ -42,6 +42,11 @@ record ModelTimeline(ByteString encoded) {
                 .reduce((earlier, later) -> later);
     }
 
+    /** Returns true if there is evidence of one model on both sides of {@code epochMillis}. */
+    boolean isObserved(long epochMillis) {
+        return decodeRuns().isObserved(Math.floorDiv(epochMillis, 1000));
+    }
+
     /** The rule of feature level 2 for a status. */
     ModelTimeline withCurrentModel(long epochSeconds, long modelId, int cohortId) {
         List<RobotStatusPage.ModelChange> changes = listChanges();

@@ -421,7 +421,11 @@ final class PartitionState {
 
     /** Like {@link #toEpochSeconds}, for a time at which an earlier entry was applied. Empty below feature level 5. */
     Optional<Long> findPastEpochSeconds(long timeMillis) {
-        return timelineClock.findPastEpochMillis(timeMillis).map(millis -> Math.floorDiv(millis, 1000));
+        return findPastEpochMillis(timeMillis).map(millis -> Math.floorDiv(millis, 1000));
+    }
+
+    Optional<Long> findPastEpochMillis(long timeMillis) {
+        return timelineClock.findPastEpochMillis(timeMillis);
     }
 
     boolean hasSite(int siteId) {

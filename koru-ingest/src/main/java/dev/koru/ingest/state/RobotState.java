@@ -59,6 +59,10 @@ final class RobotState {
     ModelTimeline timeline = ModelTimeline.EMPTY;
     boolean hasOtherSites;
 
+    /** The last silence after which the robot had left its candidate. Only queries read it, until the spool arrives, so no snapshot has it. */
+    @Nullable
+    CanarySilence endedSilence;
+
     /** The cohorts of this partition that the robot has left, the oldest first. Immutable. */
     List<CohortDeparture> departures = List.of();
 

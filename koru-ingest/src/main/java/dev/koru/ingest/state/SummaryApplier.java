@@ -176,6 +176,7 @@ final class SummaryApplier {
                 && (boot.status == null || change.getStatus().getSequence() >= boot.status.getSequence())) {
             boolean isNewBoot = boot.status == null && isLatestFrame;
             RobotStatus previousStatus = robot.getStatus();
+            recordEndOfSilence(robot, change.getStatus(), getArrivalMillis(row));
             boot.status = change.getStatus();
             if (state.hasFifthLevel()) {
                 long sendMillis = getArrivalMillis(row) - Integer.toUnsignedLong(change.getStatusDelayMillis());
@@ -214,6 +215,13 @@ final class SummaryApplier {
                     state.toEpochSeconds(getArrivalMillis(row)), boot.status.getRunningModelId(), robot.cohortId);
         }
         return boot;
+    }
+
+    private void recordEndOfSilence(RobotState robot, RobotStatus status, long arrivalMillis) {
+        CanarySilence.findCurrentSilence(state, robot, state.toEpochMillis(arrivalMillis))
+                .filter(silence -> silence.status().getRunningModelId() != status.getRunningModelId()
+                        && silence.endMillis() - silence.startMillis() > RobotLimits.LATE_AGE_MILLIS)
+                .ifPresent(silence -> robot.endedSilence = silence);
     }
 
     private static void addFallback(RobotState robot, RobotStatus status, long contactSeconds, long endSeconds) {

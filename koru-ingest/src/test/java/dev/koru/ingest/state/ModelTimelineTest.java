@@ -398,6 +398,21 @@ class ModelTimelineTest {
         assertThat(findIncidentModelId(incidentMillis)).isEqualTo(expectedCandidate ? CANDIDATE : GOOD);
     }
 
+    /** The robot got its grant at 10 s, and lost its link before the next frame. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void incidentOfARobotThatWentOfflineAtItsSwitchHasTheCandidate() {
+        sendStatusAt(10_000, GOOD, GOOD);
+        partition.clockMillis = 40_000;
+        partition.applySummaries(1);
+
+        long postedModelId = findIncidentModelId(30_000);
+
+        sendReports(CANDIDATE, 11, 39);
+        assertThat(findIncidentModelId(30_000)).isEqualTo(CANDIDATE);
+        assertAll(() -> assertThat(postedModelId).isEqualTo(CANDIDATE));
+    }
+
     @Test
     void incidentJustBeforeACrashHasTheCrashedModel() {
         sendStatusAt(10_500, 0, GOOD);
@@ -444,6 +459,27 @@ class ModelTimelineTest {
                 .containsExactly(expectedCandidate ? CANDIDATE : GOOD);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaseEndsTheCandidateOfAReturnedRobotUntilItsSpoolHasArrived(boolean hasPartitionOutage) {
+        sendStatusAt(10_000, CANDIDATE, GOOD);
+        int outageMillis = hasPartitionOutage ? 189_000 : 0;
+        partition.wallClockErrorMillis = outageMillis;
+        partition.clockMillis = 200_000L - outageMillis;
+        partition.applySummaries(1);
+        List<Integer> incidentMillis = List.of(129_000, 135_000, 150_000);
+        assertThat(incidentMillis).extracting(this::findIncidentModelId).containsExactly(CANDIDATE, GOOD, GOOD);
+
+        sendStatusAt(201_000 - outageMillis, GOOD, GOOD);
+        assertThat(incidentMillis).extracting(this::findIncidentModelId).containsExactly(CANDIDATE, GOOD, GOOD);
+
+        // The robot finished a task after its lease.
+        ReportRow.Builder frame = TestFleet.createReportFrame(0, 11, 130);
+        frame.getBlockBuilder().setModelId(CANDIDATE).setAgeMillis(61_000);
+        partition.applyReports(frame);
+        assertThat(incidentMillis).extracting(this::findIncidentModelId).containsExactly(CANDIDATE, CANDIDATE, GOOD);
+    }
+
     @Test
     void keepsTheLastChanges() {
         for (int index = 1; index <= 200; index++) {
@@ -477,7 +513,7 @@ class ModelTimelineTest {
     }
 
     private long findIncidentModelId(int incidentMillis) {
-        IncidentKeyQuery.Builder query = IncidentKeyQuery.newBuilder();
+        IncidentKeyQuery.Builder query = IncidentKeyQuery.newBuilder().setLeaseMillis(120_000);
         query.addIncidentsBuilder().setRobotName("robot-0").setEpochMillis(1_000_000 + incidentMillis);
         return partition
                 .stateMachine

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.koru.gate.count.ModelCounts;
 import dev.koru.ingest.ReportRow;
 import dev.koru.ingest.TestFleet;
+import dev.koru.ingest.encoding.Compression;
+import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.segment.SegmentSummer;
 import dev.koru.protocol.BuiltInMetrics;
@@ -98,6 +100,20 @@ class MovedRobotTest {
 
         assertThat(describeIncident(createIncident(10_000)).getDeparture().getEpochMillis())
                 .isEqualTo(1_060_000 + TimeUnit.DAYS.toMillis(oldestKeptDay));
+    }
+
+    /** The import was saved at 30 s, and the partition applies it at 60 s, after an outage. */
+    @ParameterizedTest
+    @CsvSource({"29000, true", "31000, false"})
+    void incidentDuringAnOutageHasTheCohortOfItsTime(int incidentMillis, boolean expectedFormerCohort) {
+        PartitionConfiguration.Builder moved = partition.stateMachine.getQueries().getConfiguration().toBuilder()
+                .setMoveEpochMillis(1_030_000);
+        moved.getInventoryBuilder().setRobotCohortIds(ROBOT_ID, OTHER_COHORT_ID);
+        partition.applyEntry(PartitionEntry.newBuilder()
+                .setConfiguration(Compression.compress(moved.build().toByteString())));
+
+        assertThat(describeIncident(createIncident(incidentMillis)).hasDeparture())
+                .isEqualTo(expectedFormerCohort);
     }
 
     @Test
