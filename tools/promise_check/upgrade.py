@@ -14,6 +14,7 @@ import time
 from functools import partial
 from pathlib import Path
 
+from checks import REVERT_SECONDS, find_revert_time
 from cluster import LAUNCHER, NODE_NAMES, reserve_port_blocks
 from harness import PromiseCheck, run_check
 from robot import Robot
@@ -111,8 +112,11 @@ def upgrade_node_by_node(check: PromiseCheck) -> None:
 
 def roll_back_in_two_steps(check: PromiseCheck, name: str, digest: str, robots: list[Robot]) -> None:
     """The first order has a selector, and must be obeyed by an agent of the first release."""
+    start_time = get_time()
     check.run_koru(f"rollout rollback {name} --site site-{robots[0].name} --wait")
     require_condition("rollback of one site", lambda: check.count_robots(digest) == len(robots) - 1)
+    if find_revert_time(robots[0], digest) > start_time + REVERT_SECONDS:
+        check.add_violation(f"P4: {robots[0].name} ran {name} over {REVERT_SECONDS} s after the rollback of its site")
     check.roll_back(name, digest)
 
 
