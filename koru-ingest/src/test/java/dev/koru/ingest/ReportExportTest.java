@@ -109,6 +109,25 @@ class ReportExportTest {
         for (String name : cluster.getAssignedNodes()) {
             cluster.startNode(name);
         }
+        return countSpooledReports(cluster);
+    }
+
+    @Test
+    void datesAMoveDuringAPauseToItsImport() throws IOException {
+        IngestCluster cluster = new IngestCluster(4);
+        cluster.storeReports(TestFleet.createReportFrame(0, 1, 1));
+        List<String> nodeNames = List.copyOf(cluster.getAssignedNodes());
+        nodeNames.forEach(name -> cluster.getMachine(name).pause());
+        cluster.simulation.runFor(Duration.ofMinutes(1));
+        moveRobot(cluster, 0, Duration.ZERO);
+        cluster.simulation.runFor(Duration.ofMinutes(1));
+        nodeNames.forEach(name -> cluster.getMachine(name).resume());
+
+        assertThat(countSpooledReports(cluster)).isEqualTo(Map.of("r0", 2L, "r1", 1L));
+    }
+
+    /** Stores two reports of robot 0 that are 90 s and 30 s old. */
+    private static Map<String, Long> countSpooledReports(IngestCluster cluster) {
         ReportRow.Builder[] spooled = {TestFleet.createReportFrame(0, 2, 1), TestFleet.createReportFrame(0, 3, 1)};
         spooled[0].getBlockBuilder().setAgeMillis(90_000);
         spooled[1].getBlockBuilder().setAgeMillis(30_000);

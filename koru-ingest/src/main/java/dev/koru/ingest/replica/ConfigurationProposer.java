@@ -87,7 +87,7 @@ final class ConfigurationProposer {
                 earliestMoveMillis = currentViewMillis;
             }
             if (view.stamp().getGeneration() > 0
-                    && context.services().controllers().isLeaderReachable()) {
+                    && context.services().controllers().hasCurrentView()) {
                 currentViewMillis = OptionalLong.of(context.eventLoop().getTimeMillis());
             }
         });

@@ -17,6 +17,12 @@ import java.util.function.Supplier;
 public final class ControllerLink {
     private static final Duration POLL_PERIOD = Duration.ofMillis(50);
 
+    /** A longer time between two polls is a pause of the process. */
+    private static final long MAX_POLL_INTERVAL_MILLIS = 1000;
+
+    /** After a pause, a response from before it can make the leader count as reachable for 3 s. */
+    private static final long CATCH_UP_MILLIS = 4000;
+
     private final EventLoop eventLoop;
     private final ControllerClient client;
     private volatile List<Connection<ControllerRequest>> writableConnections = List.of();
@@ -24,6 +30,9 @@ public final class ControllerLink {
     private Supplier<NodeHeartbeat> heartbeatSource = NodeHeartbeat::getDefaultInstance;
     private volatile ClusterView view = ClusterView.EMPTY;
     private volatile boolean leaderReachable;
+    private volatile long currentViewDeadlineMillis = Long.MIN_VALUE;
+    private long lastPollMillis;
+    private long catchUpEndMillis = Long.MIN_VALUE;
 
     public ControllerLink(NodeContext context) {
         eventLoop = context.environment().createEventLoop("ingest-controllers");
@@ -47,10 +56,21 @@ public final class ControllerLink {
         heartbeatSource = heartbeats;
         viewListener = listener;
         client.start();
-        eventLoop.scheduleRepeating(POLL_PERIOD, () -> {
-            leaderReachable = client.isLeaderReachable();
-            writableConnections = client.listWritableConnections();
-        });
+        lastPollMillis = eventLoop.getTimeMillis();
+        eventLoop.scheduleRepeating(POLL_PERIOD, this::pollClient);
+    }
+
+    private void pollClient() {
+        long nowMillis = eventLoop.getTimeMillis();
+        if (nowMillis - lastPollMillis > MAX_POLL_INTERVAL_MILLIS) {
+            catchUpEndMillis = nowMillis + CATCH_UP_MILLIS;
+        }
+        lastPollMillis = nowMillis;
+        leaderReachable = client.isLeaderReachable();
+        currentViewDeadlineMillis = leaderReachable && nowMillis >= catchUpEndMillis
+                ? nowMillis + MAX_POLL_INTERVAL_MILLIS
+                : Long.MIN_VALUE;
+        writableConnections = client.listWritableConnections();
     }
 
     /** Returns the latest view, or empty until the first one arrives. */
@@ -60,6 +80,11 @@ public final class ControllerLink {
 
     boolean isLeaderReachable() {
         return leaderReachable;
+    }
+
+    /** Like {@link #isLeaderReachable}, but false just after a pause of this process, during which the view may have changed. */
+    boolean hasCurrentView() {
+        return eventLoop.getTimeMillis() < currentViewDeadlineMillis;
     }
 
     /** Returns the connections that could take another update when they were last polled. */
