@@ -10,6 +10,6 @@
 
 **Failed attempts.** Copying the history with the fewest revocations, or dropping every revocation that a target of the rollout lacks, also dropped the ordinary revocation of a rolled-back canary.
 
-**Limit.** If the backup has the rollout while it was active, a later cohort rollback of it can still be copied.
+That left out a rollout that was active in the backup. From feature level 6, its revocation is copied only if every member has it.
 
-**Test.** `ClearedHistoriesTest.cohortThatIsImportedBeforeTheBaselineCopiesNoRollbackOfAnotherCohort`.
+**Test.** `ClearedHistoriesTest.cohortThatIsImportedBeforeTheBaselineCopiesNoRollbackOfAnotherCohort` and `importCopiesNoReturnedCohortRollbackOfARolloutThatWasActiveInTheBackup`.

@@ -14,4 +14,7 @@ A returned order also revokes the model of a downgrade that was never promoted, 
 **Test.** `ClearedHistoriesTest.returnedOrderOfADowngradeKeepsTheLastFallbackAndTheWatch` and `baselineKeepsTheRevokedLastFallbackOfTheBackup`.
 `RestoreHistoryTest` forbade every revoked fallback. It now allows this one where the lost state had it too, and demands that the rollback works. 2,000 seeds passed.
 
-**Cost.** A log rule of feature level 5. A cohort that is imported before the baseline, and a restore of a backup from that time, still drop every revoked model.
+A cohort that was imported before the baseline, and a restore of a backup from that time, still dropped every revoked model, so their rollback was refused. Both now keep them
+(`ClearedHistoriesTest.cohortThatIsImportedBeforeTheBaselineKeepsTheRevokedLastFallback`).
+
+**Cost.** Log rules of feature levels 5 and 6.

@@ -13,7 +13,6 @@ import dev.koru.api.access.TokenInfo;
 import dev.koru.api.access.TokenRequest;
 import dev.koru.api.access.TokenSecrets;
 import dev.koru.api.fleet.Selector;
-import dev.koru.api.model.BaselineRequest;
 import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutState;
@@ -38,22 +37,6 @@ class ControllerKnownIssuesTest {
     private static final long WATCH_SECONDS = 1800;
 
     private final ControllerCluster cluster = ControllerCluster.createWithFleet();
-
-    @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void rolloutThatNoSurvivingLogHasIsWatchedAfterTheRestore() throws IOException {
-        byte[] backup = createBackup();
-        startRelease();
-        promoteRelease();
-        restoreBackup(backup);
-        cluster.runSeconds(60);
-
-        cluster.mutate(
-                (api, context) -> api.models().setBaseline(context, "v2", BaselineRequest.of(Selector.ALL, true)));
-
-        int monitoredCount = cluster.awaitView().rollouts().getRolloutsCount();
-        assertAll(() -> assertThat(monitoredCount).as("watched rollouts").isOne());
-    }
 
     @Test
     @ExpectedToFail(withExceptions = MultipleFailuresError.class)

@@ -13,6 +13,8 @@ import dev.koru.api.access.Role;
 import dev.koru.api.access.TokenRequest;
 import dev.koru.api.access.TokenSecrets;
 import dev.koru.api.fleet.Selector;
+import dev.koru.api.metric.MetricKind;
+import dev.koru.api.metric.MetricSpec;
 import dev.koru.api.model.BaselineRequest;
 import dev.koru.api.model.RecallRequest;
 import dev.koru.api.rollout.AdvanceRequest;
@@ -332,6 +334,37 @@ class ControllerRestoreTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
+    void rolloutThatNoSurvivingLogHasIsWatchedAfterTheRestore(boolean isHistoryLost) throws IOException {
+        byte[] backup = createBackup();
+        promoteRelease();
+        cluster.getMachine("c1").kill();
+        cluster.getMachine("c1").getDisk().wipe();
+        restoreBackup("c1", backup);
+        if (isHistoryLost) {
+            cluster.replaceEdge();
+        }
+        cluster.startController("c1");
+        cluster.runSeconds(60);
+
+        setBaseline("v2");
+        cluster.runSeconds(600);
+
+        assertThat(cluster.awaitView().rollouts().getRolloutsCount()).isOne();
+        assertThat(IntStream.range(0, 40)).allMatch(cohortId -> isRunning(cohortId, "v2"));
+        assertThat(cluster.call(api -> api.rollouts().getPlan("restored-1")).targetCohortCount())
+                .isEqualTo(40);
+        assertThat(cluster.call(api -> api.rollouts().explainRollout("restored-1"))
+                        .reasons())
+                .isNotEmpty();
+        cluster.getEdge().setTakeoverFactors(cohortId -> isRunning(cohortId, "v2") ? 30 : 1);
+        cluster.runUntil(() -> cluster.awaitView().rollouts().getRolloutsCount() == 0);
+        assertThat(cluster.call(api -> api.rollouts().getStatus("restored-1")).state())
+                .isEqualTo(RolloutState.ROLLED_BACK);
+        assertThat(IntStream.range(0, 40)).allMatch(cohortId -> isRunning(cohortId, "v1"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
     void eventAfterALostPromotionIsNotCritical(boolean backupHasRollout) throws IOException {
         byte[] earlierBackup = createBackup();
         cluster.startRollout(new RolloutSpec(
@@ -374,6 +407,43 @@ class ControllerRestoreTest {
         setBaseline("v1");
 
         assertThat(cluster.getReleaseStatus().state()).isEqualTo(RolloutState.ROLLED_BACK);
+    }
+
+    /** The metric follows the backup, so the plan in the node's own log is unusable. */
+    @Test
+    void watchOfALostRolloutOmitsAMetricThatTheBackupLacksAndEnds() throws IOException {
+        byte[] backup = createBackup();
+        cluster.mutate((api, context) -> api.metrics()
+                .defineMetric(context, new MetricSpec("dents", MetricKind.INCIDENTS, null, null, null, null)));
+        cluster.startRollout(new RolloutSpec(
+                "release",
+                "v2",
+                Selector.ALL,
+                List.of(),
+                List.of("dents", "takeover"),
+                1L,
+                false,
+                false,
+                List.of(),
+                0,
+                true,
+                600L,
+                null,
+                List.of(new RolloutSpec.CriticalEvent("dents", 1)),
+                false));
+        advanceToPromotion();
+        cluster.runSeconds(5);
+        restoreBackup("c1", backup);
+        cluster.startController("c1");
+        cluster.runSeconds(60);
+
+        setBaseline("v2");
+        cluster.runSeconds(500);
+        assertThat(cluster.getReleaseStatus().watchedUntil()).isNotNull();
+        cluster.runSeconds(200);
+
+        assertThat(cluster.getReleaseStatus().state()).isEqualTo(RolloutState.PROMOTED);
+        assertThat(cluster.getReleaseStatus().watchedUntil()).isNull();
     }
 
     private boolean isRunning(int cohortId, String model) {

@@ -68,6 +68,7 @@ final class ViewKeeper {
                     .setStamp(previous.stamp())
                     .setFleet(previous.fleet().toBuilder().clearRobotNames().clearRobotCohortIds())
                     .setAssignments(previous.assignments())
+                    .setRollouts(previous.rollouts())
                     .setRevocations(previous.revocations())
                     .build());
         }

@@ -1,26 +1,32 @@
 package dev.koru.controller.gate;
 
+import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StepRollout;
+import dev.koru.controller.proto.StoredSpec;
 import dev.koru.controller.replica.Replica;
 import dev.koru.controller.state.Commands;
+import dev.koru.controller.state.Metrics;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredDocuments;
 import dev.koru.gate.history.FleetHistory;
 import dev.koru.protocol.wire.GateStep;
+import dev.koru.protocol.wire.MetricDefinition;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Plans the active rollouts whose plans an upgrade has discarded, while this replica leads. They keep their stage and
- * canaries, and their evidence starts anew. Runs on the replica's event loop.
+ * Plans the monitored rollouts whose plans an upgrade has discarded or a restore has lost, while this replica leads. They keep
+ * their stage and canaries, and their evidence starts anew. Runs on the replica's event loop.
  */
 public final class RolloutAdopter {
     private static final Logger LOG = LoggerFactory.getLogger(RolloutAdopter.class);
@@ -47,7 +53,7 @@ public final class RolloutAdopter {
             return;
         }
         ControllerState state = replica.getState();
-        List<RolloutRecord> rollouts = Rollouts.listActive(state).stream()
+        List<RolloutRecord> rollouts = Rollouts.listMonitored(state).stream()
                 .filter(rollout -> rollout.getGatePlan().isEmpty())
                 .toList();
         if (rollouts.isEmpty()) {
@@ -65,9 +71,25 @@ public final class RolloutAdopter {
                         replica.getEventLoop())
                 .whenComplete((result, failure) -> {
                     if (failure != null) {
-                        LOG.warn("Cannot plan the active rollouts yet: {}", failure.getMessage());
+                        LOG.warn("Cannot plan the monitored rollouts yet: {}", failure.getMessage());
                     }
                 });
+    }
+
+    /** Omits what applies only before the promotion, and the metrics that the restore has erased. */
+    private static RolloutSpec createWatchSpec(ControllerState state, RolloutRecord rollout) {
+        Set<String> definedNames = Metrics.listDefinitions(state).stream()
+                .map(MetricDefinition::getName)
+                .collect(Collectors.toSet());
+        StoredSpec.Builder spec =
+                rollout.getSpec().toBuilder().clearCriticalEvents().clearMetrics();
+        rollout.getSpec().getMetricsList().stream()
+                .filter(definedNames::contains)
+                .forEach(spec::addMetrics);
+        spec.getStagesBuilderList()
+                .forEach(stage ->
+                        stage.clearPilotSites().clearMaxFleetRateRatio().clearMaxClassRateRatio());
+        return StoredDocuments.readDocument(spec.build(), RolloutSpec.class);
     }
 
     private static Command createCommand(ControllerState state, RolloutRecord rollout, FleetHistory history) {
@@ -77,7 +99,9 @@ public final class RolloutAdopter {
                         .setStep(GateStep.newBuilder().setExpectedStepCount(rollout.getGateStepCount()))
                         .setGatePlan(GatePlans.createPlan(
                                         state,
-                                        StoredDocuments.readSpec(rollout),
+                                        rollout.getReconstructed()
+                                                ? createWatchSpec(state, rollout)
+                                                : StoredDocuments.readSpec(rollout),
                                         rollout.getModel().getDigest(),
                                         Rollouts.getTargetCohorts(rollout),
                                         history,

@@ -9,13 +9,13 @@ import dev.koru.controller.state.DesiredStates;
 import dev.koru.controller.state.FormerCohorts;
 import dev.koru.controller.state.Metrics;
 import dev.koru.controller.state.RecoveryControl;
+import dev.koru.controller.state.ReturnedRollouts;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.gate.count.CriticalMetrics;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.CriticalMetric;
-import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.MonitoredRollouts;
 import dev.koru.protocol.wire.RetiredRobots;
 import java.util.List;
@@ -71,8 +71,7 @@ final class ViewBuilder {
     private static MonitoredRollouts buildMonitoredRollouts(ControllerState state) {
         MonitoredRollouts.Builder rollouts = MonitoredRollouts.newBuilder();
         for (RolloutRecord rollout : Rollouts.listMonitored(state)) {
-            rollouts.addRollouts(MonitoredRollout.newBuilder()
-                    .setRolloutId(rollout.getId())
+            rollouts.addRollouts(ReturnedRollouts.summarizeRollout(state, rollout)
                     .setName(rollout.getName())
                     .setCandidateModelId(
                             ModelDigests.toModelId(rollout.getModel().getDigest()))

@@ -11,11 +11,11 @@ import java.util.function.Predicate;
 final class ClearedHistories {
     private ClearedHistories() {}
 
+    /** A history that is cleared already keeps its revoked models, of which one can be the last fallback. */
     static Lineage clearHistory(Lineage lineage) {
         return lineage.toBuilder()
                 .clearPromotions()
-                .clearClearedPromotions()
-                .addAllClearedPromotions(getLastKnownLineage(lineage).getPromotionsList())
+                .addAllClearedPromotions(lineage.getPromotionsList())
                 .build();
     }
 

@@ -4,6 +4,7 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.LineageTable;
+import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.FleetTable;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Chooses the known-good model of each cohort that an import gives its first robots. The first matching rule applies:
@@ -39,6 +41,7 @@ final class CohortInheritance {
     private final FleetTable table;
     private final LineageTable lineages;
     private final boolean hasFifthLevel;
+    private final boolean hasSixthLevel;
 
     /** By destination cohort, the number of robots from each source cohort. */
     private final Map<Integer, Map<Integer, Integer>> arrivalCounts = new HashMap<>();
@@ -52,6 +55,7 @@ final class CohortInheritance {
         table = state.getInventory().getTable();
         lineages = state.getLineages();
         hasFifthLevel = FeatureLevels.hasFifthLevel(state.getSettings());
+        hasSixthLevel = FeatureLevels.hasSixthLevel(state.getSettings());
     }
 
     static void assignLineages(ControllerState.Builder state, Inventory previous) {
@@ -204,25 +208,44 @@ final class CohortInheritance {
                 .build();
     }
 
-    /** Returns whether the backup lacks every rollout of {@code digest}, and some cohort has not revoked it. */
+    /**
+     * Returns whether a restore may have lost a promotion of {@code digest} in a cohort that has not revoked it. Below feature
+     * level 6, only a rollout that the backup lacks counts.
+     */
     private boolean mayRunElsewhere(String digest) {
-        return state.getRolloutsList().stream()
-                        .noneMatch(rollout -> rollout.getModel().getDigest().equals(digest))
-                && Cohorts.findOccupied(previous).stream()
-                        .anyMatch(cohortId -> !Lineages.getLineage(lineages, cohortId)
-                                .getRevokedDigestsList()
-                                .contains(digest));
+        BitSet unrevoked = Cohorts.subtract(
+                Cohorts.findOccupied(previous),
+                Lineages.findCohorts(
+                        lineages, lineage -> lineage.getRevokedDigestsList().contains(digest)));
+        return Rollouts.findLatest(state, digest)
+                .map(latest -> hasSixthLevel
+                        && latest.getState() == RolloutRecord.State.ROLLED_BACK
+                        && LostPromotions.isInterrupted(state, latest)
+                        && Rollouts.getMemberCohorts(latest).intersects(unrevoked))
+                .orElse(!unrevoked.isEmpty());
+    }
+
+    /** Lists the models that every cohort has revoked in a rollout that the backup lacks. That may have had any erased cohort too. */
+    private List<String> listLostRollbacks() {
+        return Cohorts.findOccupied(previous).stream()
+                .limit(1)
+                .mapToObj(cohortId -> Lineages.getLineage(lineages, cohortId))
+                .flatMap(lineage -> lineage.getRevokedDigestsList().stream())
+                .filter(digest -> Rollouts.findLatest(state, digest).isEmpty() && !mayRunElsewhere(digest))
+                .toList();
     }
 
     /** A cohort for whose hardware the known-good release has no files keeps its installed model. */
     private Lineage removeUnsupportedModels(Lineage lineage, String revision) {
         if (hasFifthLevel && lineage.getClearedPromotionsCount() > 0) {
-            return ClearedHistories.clearHistory(
-                    removeUnsupportedModels(ClearedHistories.getLastKnownLineage(lineage), revision));
+            Lineage lastKnown = removeUnsupportedModels(ClearedHistories.getLastKnownLineage(lineage), revision);
+            // A revoked model can be the last fallback.
+            return hasSixthLevel && lastKnown.getPromotionsCount() > 0
+                    ? ClearedHistories.removePromotions(lineage, promotion -> !supportsRevision(promotion, revision))
+                    : ClearedHistories.clearHistory(lastKnown);
         }
         List<Lineage.Promotion> supported = lineage.getPromotionsList().stream()
-                .filter(promotion -> Releases.supportsRevision(
-                        Models.getModel(state, promotion.getDigest()).getManifest(), revision))
+                .filter(promotion -> supportsRevision(promotion, revision))
                 .toList();
         boolean keepsKnownGood =
                 Lineages.findKnownGood(lineage).filter(supported::contains).isPresent();
@@ -232,16 +255,25 @@ final class CohortInheritance {
                 .build();
     }
 
+    private boolean supportsRevision(Lineage.Promotion promotion, String revision) {
+        return Releases.supportsRevision(
+                Models.getModel(state, promotion.getDigest()).getManifest(), revision);
+    }
+
     private boolean isRevokedAtSite(int cohortId, String digest) {
         return lineageIndexesBySite.getOrDefault(table.getCohorts(cohortId).getSiteId(), Set.of()).stream()
                 .anyMatch(index ->
                         lineages.getLineages(index).getRevokedDigestsList().contains(digest));
     }
 
-    /** A robot can bring a recalled model into a new cohort. */
+    /** A robot can bring a recalled model into a new cohort, or one whose rollback has returned after a restore. */
     private Lineage createInitialLineage() {
         Lineage lineage = Lineage.newBuilder()
-                .addAllRevokedDigests(Models.listRecalledDigests(state))
+                .addAllRevokedDigests(Stream.concat(
+                                RecoveryControl.listRecalledDigests(state).stream(),
+                                hasSixthLevel ? listLostRollbacks().stream() : Stream.empty())
+                        .distinct()
+                        .toList())
                 .build();
         return state.getDefaultModelDigest().isEmpty() || previous.getCohortRobotCountsCount() > 0
                 ? lineage
@@ -249,13 +281,16 @@ final class CohortInheritance {
     }
 
     /** A cohort that was empty keeps its revocations, and never inherits a model among them. */
-    private static Lineage mergeRevocations(Lineage template, Lineage own) {
+    private Lineage mergeRevocations(Lineage template, Lineage own) {
         if (own.getRevokedDigestsList().contains(getKnownGoodDigest(template))) {
             return own;
         }
         Lineage merged = template;
         for (String digest : own.getRevokedDigestsList()) {
-            merged = Lineages.hasModel(own, digest)
+            boolean mayBeLastFallback = hasSixthLevel
+                    && template.getPromotionsCount() == 0
+                    && template.getRevokedDigestsList().contains(digest);
+            merged = Lineages.hasModel(own, digest) || mayBeLastFallback
                     ? Lineages.addRevocation(merged, digest)
                     : Lineages.revokeModel(merged, digest);
         }

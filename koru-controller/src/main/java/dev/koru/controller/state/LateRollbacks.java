@@ -4,10 +4,12 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.RollBack;
+import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Stamp;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +17,7 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Applies a rollback that a restore lost and that returns after the baseline. The baseline was declared without knowing of
@@ -61,20 +64,28 @@ final class LateRollbacks {
      */
     static Set<Long> findLaterRolloutIds(Transaction transaction, Stamp stamp) {
         ControllerState.Builder state = transaction.getState();
-        return state.getDecisionsList().stream()
+        Set<Long> rolloutIds = state.getDecisionsList().stream()
                 .filter(decision -> decision.getKind() == DecisionRecord.Kind.START
                         && decision.getStamp().getGeneration() > stamp.getGeneration())
                 .filter(decision -> !LostPromotions.isInterrupted(state, state.getRollouts(decision.getRolloutIndex()))
                         || (transaction.hasFifthLevel() && !LostPromotions.isLostStart(decision)))
-                .map(decision -> state.getRollouts(decision.getRolloutIndex()).getId())
-                .collect(Collectors.toSet());
+                .map(decision -> state.getRollouts(decision.getRolloutIndex()))
+                .filter(rollout -> !rollout.getReconstructed())
+                .map(RolloutRecord::getId)
+                .collect(Collectors.toCollection(HashSet::new));
+        // Only feature level 6 saves the generation, which the start decision of a lost rollout does not show.
+        Stream.concat(state.getRolloutsList().stream(), state.getLostRolloutsList().stream())
+                .filter(rollout -> rollout.getStartGeneration() > stamp.getGeneration())
+                .forEach(rollout -> rolloutIds.add(rollout.getId()));
+        state.getReturnedRolloutsList().stream()
+                .filter(summary -> summary.getStartGeneration() > stamp.getGeneration())
+                .forEach(summary -> rolloutIds.add(summary.getId()));
+        return rolloutIds;
     }
 
-    /** Applies the order of a rollout that the backup lacks. Only a baseline after a restore has a fallback and no rollout. */
+    /** Applies the order of a rollout that the backup lacks to the baselines that have declared its promotion. */
     static void applyOrder(Transaction transaction, String digest, IntPredicate cohortFilter) {
-        BitSet declared = Lineages.findCohorts(
-                transaction.getState().getLineages(),
-                lineage -> Lineages.isKnownGood(lineage, digest) && Lineages.getPromotingRolloutId(lineage) == 0);
+        BitSet declared = ReconstructedRollouts.findDeclaredCohorts(transaction.getState(), digest);
         withdrawKnownGood(transaction, Cohorts.toSet(declared.stream().filter(cohortFilter)));
     }
 

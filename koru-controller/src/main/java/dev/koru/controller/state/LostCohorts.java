@@ -50,7 +50,7 @@ final class LostCohorts {
                 .addAllCohortRobotCounts(Collections.nCopies(addedCount, 0)));
         LineageTable.Builder lineages = state.getLineages().toBuilder();
         Lineage initial = Lineage.newBuilder()
-                .addAllRevokedDigests(Models.listRecalledDigests(state))
+                .addAllRevokedDigests(RecoveryControl.listRecalledDigests(state))
                 .build();
         for (int cohortId = inventory.getTable().getCohortsCount(); cohortId < table.getCohortsCount(); cohortId++) {
             lineages.addCohortLineageIndexes(lineages.getLineagesCount())

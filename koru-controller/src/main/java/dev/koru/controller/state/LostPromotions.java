@@ -74,6 +74,9 @@ final class LostPromotions {
                 resumeRollout(transaction, rollout, cohortIds);
             }
         });
+        if (transaction.hasSixthLevel()) {
+            ReconstructedRollouts.watchBaseline(transaction, digest);
+        }
     }
 
     /**
@@ -152,17 +155,20 @@ final class LostPromotions {
             promoteRollout(transaction, rollout);
         }
         if (resumes || wasPromotedSinceRestore(state, rollout)) {
-            Lineages.changeCohorts(
-                    state,
-                    declared::get,
-                    lineage -> lineage.toBuilder()
-                            .setPromotions(
-                                    lineage.getPromotionsCount() - 1,
-                                    Lineage.Promotion.newBuilder()
-                                            .setDigest(digest)
-                                            .setRolloutId(rollout.getId()))
-                            .build());
+            setPromotingRollout(state, declared, digest, rollout.getId());
         }
+    }
+
+    /** {@code digest} must be the known-good model of {@code cohortIds}. */
+    static void setPromotingRollout(ControllerState.Builder state, BitSet cohortIds, String digest, long rolloutId) {
+        Lineages.changeCohorts(
+                state,
+                cohortIds::get,
+                lineage -> lineage.toBuilder()
+                        .setPromotions(
+                                lineage.getPromotionsCount() - 1,
+                                Lineage.Promotion.newBuilder().setDigest(digest).setRolloutId(rolloutId))
+                        .build());
     }
 
     /** Returns whether a restore has cleared a history in which {@code digest} does not occur. */
@@ -211,7 +217,7 @@ final class LostPromotions {
     }
 
     /** The evidence of the stages is lost, so the gate starts from its plan. */
-    private static void promoteRollout(Transaction transaction, RolloutRecord interrupted) {
+    static void promoteRollout(Transaction transaction, RolloutRecord interrupted) {
         int lastIndex = interrupted.getStagesCount() - 1;
         RolloutRecord.Builder rollout = interrupted.toBuilder()
                 .setState(RolloutRecord.State.PROMOTED)

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Recovers the revocations that a restore lost and a gateway still has. It never assigns a model. */
 public final class RecoveryControl {
@@ -51,6 +52,9 @@ public final class RecoveryControl {
                 .formatted(stamp.getIndex(), stamp.getGeneration());
         return Optional.of(superseded)
                 .filter(view -> isRecoverable(state, view))
+                .map(view -> FeatureLevels.hasSixthLevel(state.getSettings())
+                        ? view
+                        : view.toBuilder().clearRollouts().build())
                 .map(view -> Commands.createCommand(Commands.SYSTEM_ACTOR)
                         .setOperation(Commands.createOperation(
                                 "cluster.recover_revocations",
@@ -94,6 +98,9 @@ public final class RecoveryControl {
             }
         }
         recoverRollbacks(transaction, superseded);
+        if (transaction.hasSixthLevel()) {
+            ReturnedRollouts.recordView(state, superseded);
+        }
         if (transaction.hasFourthLevel()) {
             Set<Long> orderIds = new TreeSet<>(lost.getSettledOrderIdsList());
             orderIds.addAll(state.getRecoveredOrderIdsList());
@@ -150,7 +157,9 @@ public final class RecoveryControl {
                                         .getRevokedDigestsList()
                                         .contains(digest)
                                 && !hasPromotion(
-                                        Lineages.getLineage(state.getLineages(), cohortId), digest, laterRolloutIds)));
+                                        Lineages.getLineage(state.getLineages(), cohortId), digest, laterRolloutIds)
+                                && !(transaction.hasSixthLevel()
+                                        && ReportedPromotions.hasPromotion(state, cohortId, digest, laterRolloutIds))));
         if (transaction.hasFourthLevel()) {
             LateRollbacks.applyView(transaction, superseded.getStamp(), assignments, earlierIds);
         }
@@ -198,6 +207,19 @@ public final class RecoveryControl {
         if (!state.getRevocations().getRecalledDigestsList().contains(digest)) {
             state.setRevocations(state.getRevocations().toBuilder().addRecalledDigests(digest));
         }
+        if (FeatureLevels.hasSixthLevel(state.getSettings())) {
+            Lineages.changeAllCohorts(state, lineage -> Lineages.revokeModel(lineage, digest));
+        }
+    }
+
+    /** Lists the models that every cohort revokes. From feature level 6, that includes those which a restore has unregistered. */
+    static List<String> listRecalledDigests(ControllerStateOrBuilder state) {
+        List<String> unregistered = FeatureLevels.hasSixthLevel(state.getSettings())
+                ? state.getRevocations().getRecalledDigestsList()
+                : List.of();
+        return Stream.concat(Models.listRecalledDigests(state).stream(), unregistered.stream())
+                .distinct()
+                .toList();
     }
 
     /** Returns the cohorts that have no known-good model since a restore, and may have got the model from {@code rollout}. */

@@ -59,6 +59,14 @@ public final class ReportedPromotions {
         recordReports(state, reports.build());
     }
 
+    /** Returns whether one of {@code rolloutIds} was reported to have promoted {@code digest} in the cohort. */
+    static boolean hasPromotion(ControllerStateOrBuilder state, int cohortId, String digest, Set<Long> rolloutIds) {
+        PromotionReport report = state.getReportedPromotionsOrDefault(
+                StableIds.getStableCohortId(state.getInventory().getTable(), cohortId),
+                PromotionReport.getDefaultInstance());
+        return report.getDigest().equals(digest) && rolloutIds.contains(report.getRolloutId());
+    }
+
     static boolean hasModel(ControllerStateOrBuilder state, String digest) {
         return state.getReportedPromotionsMap().values().stream()
                 .anyMatch(report -> report.getDigest().equals(digest));

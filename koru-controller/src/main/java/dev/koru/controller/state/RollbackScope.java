@@ -138,7 +138,7 @@ public final class RollbackScope {
                 .orElseGet(BitSet::new);
     }
 
-    private static Selector readSelector(StoredSelector selector) {
+    static Selector readSelector(StoredSelector selector) {
         return StoredDocuments.readDocument(selector, Selector.class);
     }
 

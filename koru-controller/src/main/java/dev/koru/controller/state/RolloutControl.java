@@ -39,6 +39,9 @@ final class RolloutControl {
         if (transaction.hasFifthLevel()) {
             LostPromotions.removeLostRollouts(state, command.getRollout());
         }
+        if (transaction.hasSixthLevel()) {
+            rollout.setStartGeneration(state.getStamp().getGeneration());
+        }
         state.addRollouts(rollout);
         transaction.saveDecision(
                 state.getRolloutsCount() - 1, rollout, DecisionRecord.Kind.START, Rollouts.getCanaryCohorts(rollout));

@@ -95,6 +95,7 @@ public record SurvivingState(ControllerState state) {
                         .clearRobotNames()
                         .clearRobotCohortIds())
                 .setAssignments(DesiredStates.buildAssignments(state))
+                .setRollouts(ReturnedRollouts.summarizeSurvivor(state))
                 .setRevocations(RecoveryControl.describeRevocations(state))
                 .build();
         return RecoveryControl.createCommand(restored, view)

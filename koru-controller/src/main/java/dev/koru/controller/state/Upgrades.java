@@ -59,6 +59,12 @@ final class Upgrades {
                 raised.setRollouts(index, migrateRollout(state, state.getRollouts(index)));
             }
         }
+        if (committedLevel < FeatureLevels.SIXTH && level >= FeatureLevels.SIXTH) {
+            // Earlier levels gave no new cohort the returned recall of an unregistered model.
+            for (String digest : state.getRevocations().getRecalledDigestsList()) {
+                Lineages.changeAllCohorts(raised, lineage -> Lineages.revokeModel(lineage, digest));
+            }
+        }
         return raised.setSettings(state.getSettings().toBuilder().setFeatureLevel(level))
                 .build();
     }

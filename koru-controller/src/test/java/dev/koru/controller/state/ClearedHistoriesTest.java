@@ -11,6 +11,7 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.protocol.wire.RevertOrder;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -191,6 +192,54 @@ class ClearedHistoriesTest {
         assertThat(fixture.getDesiredState(0).getRevokedDigestsList()).containsExactly("v1");
         fixture.rollBack("second");
         assertThat(fixture.formatSlots(0)).isEqualTo("- v1 []");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cohortThatIsImportedBeforeTheBaselineKeepsTheRevokedLastFallback(boolean hasSecondRestore) {
+        fixture.promoteModel("second", "v2");
+        fixture.promoteModel("downgrade", "v1");
+        fixture.rollBack("downgrade");
+        restoreBackup(fixture.getState());
+        fixture.addSite("c", "pick");
+        if (hasSecondRestore) {
+            restoreBackup(fixture.getState());
+        }
+
+        fixture.setBaseline("v2", 0, 1, 2, 3, 4, 5, 8);
+        fixture.rollBack("second");
+
+        assertThat(fixture.formatDesiredModels()).isEqualTo("v1 v1 v1 v1 v1 v1 - - v1");
+    }
+
+    @Test
+    void importCopiesNoReturnedCohortRollbackOfARolloutThatWasActiveInTheBackup() {
+        fixture.startRollout("release", "v2", false);
+        ControllerState backup = fixture.getState();
+        IntStream.range(0, 3).forEach(stage -> fixture.advanceRollout("release"));
+        RevertOrder order = createOrder("release", 0, 4);
+        restoreBackup(backup);
+        saveOrder(order);
+
+        fixture.addSite("c", "pick");
+
+        assertThat(fixture.getDesiredState(0).getRevokedDigestsList()).containsExactly("v2");
+        assertThat(fixture.getDesiredState(8).getRevokedDigestsList()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void returnedRollbackOfALostRolloutCoversALaterCohortThatCopiesNoOther(boolean isWholeRollback) {
+        ControllerState backup = fixture.getState();
+        fixture.promoteModel("release", "v2");
+        RevertOrder order = isWholeRollback ? createOrder("release") : createOrder("release", 0);
+        restoreBackup(backup);
+        saveOrder(order);
+
+        fixture.addSite("c", "weld");
+
+        assertThat(fixture.getDesiredState(8).getRevokedDigestsList())
+                .isEqualTo(isWholeRollback ? List.of("v2") : List.of());
     }
 
     @Test

@@ -23,6 +23,7 @@ import dev.koru.protocol.wire.ViewUpdate;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -313,6 +314,52 @@ class RecoveryControlTest {
         assertThat(fixture.formatSlots(0)).isEqualTo("- v2 [v1]");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void lateRollbackKeepsALaterRolloutThatASecondRestoreHasLost(boolean logSurvives, boolean precedesBaseline) {
+        ControllerState firstBackup = fixture.getState();
+        fixture.promoteModel("release", "v2");
+        fixture.rollBack("release");
+        ViewUpdate view = captureAssignments();
+        fixture.setState(Generations.createRecoveredState(firstBackup, Instant.EPOCH));
+        fixture.setBaseline("v1", 0, 1, 2, 3, 4, 5);
+        ControllerState secondBackup = fixture.getState();
+        fixture.promoteWatchedModel("again", "v2", UnaryOperator.identity());
+        ViewUpdate laterView = captureAssignments();
+        fixture.setState(Generations.createRecoveredState(
+                logSurvives ? LostPromotions.addLostRollouts(secondBackup, fixture.getState()) : secondBackup,
+                Instant.EPOCH));
+        fixture.setState(recoverView(fixture.getState(), laterView));
+
+        if (precedesBaseline) {
+            fixture.setState(recoverView(fixture.getState(), view));
+        }
+        fixture.setBaseline("v2", 0, 1, 2, 3, 4, 5);
+        fixture.setState(recoverView(fixture.getState(), view));
+
+        assertThat(fixture.formatDesiredModels()).startsWith("v2 v2 v2 v2 v2 v2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void returnedRecallOfAnUnregisteredModelCoversACohortThatCopiesNoOther(
+            boolean followsImport, boolean followsUpgrade) {
+        StateFixture cluster = new StateFixture(followsUpgrade ? FeatureLevels.FIFTH : FeatureLevels.SIXTH);
+        ViewUpdate view = captureView(cluster.getState()).toBuilder()
+                .setRevocations(Revocations.newBuilder().addRecalledDigests("lost"))
+                .build();
+        cluster.setState(Generations.createRecoveredState(cluster.getState(), Instant.EPOCH));
+
+        if (!followsImport) {
+            cluster.setState(recoverView(cluster.getState(), view));
+        }
+        cluster.addSite("c", "weld");
+        cluster.setState(recoverView(cluster.getState(), view));
+        cluster.setState(Commands.applyCommand(cluster.getState(), Commands.createUpgrade(FeatureLevels.SIXTH)));
+
+        assertThat(cluster.getDesiredState(8).getRevokedDigestsList()).containsExactly("lost");
+    }
+
     /** The baseline saves the start of the lost rollout in a later generation than the view's. */
     @Test
     void lateRollbackUndoesALostRolloutAfterASecondRestore() {
@@ -416,6 +463,7 @@ class RecoveryControlTest {
         return captureView(fixture.getState()).toBuilder()
                 .setFleet(fixture.getState().getInventory().getTable())
                 .setAssignments(DesiredStates.buildAssignments(fixture.getState()))
+                .setRollouts(ReturnedRollouts.summarizeSurvivor(fixture.getState()))
                 .build();
     }
 

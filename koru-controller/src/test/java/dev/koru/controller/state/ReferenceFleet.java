@@ -157,6 +157,7 @@ final class ReferenceFleet {
         int stageIndex;
         boolean watched;
         boolean interrupted;
+        boolean reconstructed;
 
         Release(String model, Set<Integer> targets) {
             this.model = model;
@@ -440,7 +441,7 @@ final class ReferenceFleet {
             }
         }
         for (Group cohort : cohorts) {
-            cohort.cleared = new ArrayList<>(cohort.listLastKnownEntries());
+            cohort.cleared.addAll(cohort.history);
             cohort.history.clear();
         }
         releases.forEach(release -> release.watched &= canRevertAfterBaseline(release));
@@ -475,6 +476,9 @@ final class ReferenceFleet {
                     cohortId -> !cohorts.get(cohortId).listLastKnownModels().contains(model)
                             && findInterrupted(model, cohortId).isEmpty());
         }
+        Set<Integer> declared = selectCohorts(cohortId -> accepting.contains(cohortId)
+                && !cohorts.get(cohortId).listLastKnownModels().isEmpty()
+                && !cohorts.get(cohortId).listLastKnownModels().contains(model));
         return !accepting.isEmpty()
                 && isUsable(model)
                 && changeCohorts(
@@ -485,7 +489,35 @@ final class ReferenceFleet {
                                         .or(() -> findLatest(model))
                                         .filter(release -> release.state != RolloutState.PROMOTED)
                                         .orElse(null),
-                                findInterrupted(model, cohorts.indexOf(cohort)).isPresent()));
+                                findInterrupted(model, cohorts.indexOf(cohort)).isPresent()))
+                && watchLostPromotion(model, declared);
+    }
+
+    /** Gives the {@code declared} cohorts whose promotion no known release explains a watched one, and returns true. */
+    private boolean watchLostPromotion(String model, Set<Integer> declared) {
+        declared.removeIf(cohortId -> {
+            Release promoter = cohorts.get(cohortId).history.get(0).release;
+            return promoter != null && !promoter.reconstructed;
+        });
+        if (declared.isEmpty()) {
+            return true;
+        }
+        Release watch = releases.stream()
+                .filter(release -> release.reconstructed && release.watched && release.model.equals(model))
+                .findFirst()
+                .orElseGet(() -> {
+                    Release release = new Release(model, declared);
+                    release.reachCohorts(declared);
+                    release.promoted.addAll(declared);
+                    release.state = RolloutState.PROMOTED;
+                    release.watched = true;
+                    release.interrupted = true;
+                    release.reconstructed = true;
+                    releases.add(release);
+                    return release;
+                });
+        declared.forEach(cohortId -> cohorts.get(cohortId).history.set(0, new Entry(model, watch)));
+        return true;
     }
 
     private Optional<Release> findInterrupted(String model, int cohortId) {
@@ -556,14 +588,28 @@ final class ReferenceFleet {
                         || empty.listModels().contains(entry.model))
                 .forEach(filled.history::add);
         template.cleared.stream()
-                .filter(entry -> !template.revoked.contains(entry.model))
+                .filter(entry -> template.revoked.contains(entry.model) || !empty.revoked.contains(entry.model))
                 .forEach(filled.cleared::add);
         filled.copiedAfterRestore = copied.isPresent() ? template.history.isEmpty() : empty.copiedAfterRestore;
         filled.neverAssigned = copied.isEmpty() && (empty.neverAssigned || !cohorts.contains(empty));
         filled.copiedAfterRestore |= restored && !cohorts.contains(empty) && copied.isEmpty();
         filled.lastWithdrawn = template.lastWithdrawn;
-        Stream.of(template.revoked, empty.revoked, recalled).forEach(filled.revoked::addAll);
+        template.revoked.stream()
+                .filter(model -> !template.history.isEmpty()
+                        || template.cleared.stream().anyMatch(entry -> entry.model.equals(model))
+                        || !mayHaveLostPromotion(model))
+                .forEach(filled.revoked::add);
+        Stream.of(empty.revoked, recalled).forEach(filled.revoked::addAll);
         return filled;
+    }
+
+    private boolean mayHaveLostPromotion(String model) {
+        return findLatest(model)
+                .filter(latest -> latest.interrupted && latest.state == RolloutState.ROLLED_BACK)
+                .stream()
+                .flatMap(latest -> latest.members.stream())
+                .anyMatch(cohortId -> countRobots(cohortId) > 0
+                        && !cohorts.get(cohortId).revoked.contains(model));
     }
 
     private Optional<Group> findClassMajority(int task, Function<Group, String> knownGood) {

@@ -1,5 +1,6 @@
 package dev.koru.controller.state;
 
+import com.google.protobuf.ByteString;
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.controller.ClusterBootstrap;
@@ -16,6 +17,7 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.SetBaseline;
 import dev.koru.controller.proto.StartRollout;
 import dev.koru.controller.proto.StepRollout;
+import dev.koru.controller.proto.StoredSpec;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.FleetChange;
@@ -169,6 +171,30 @@ final class StateFixture {
     void promoteModel(String rolloutName, String model) {
         startRollout(rolloutName, model, false);
         IntStream.range(0, 3).forEach(stage -> advanceRollout(rolloutName));
+    }
+
+    /** Promotes a rollout of one stage on the cohorts that {@code spec} selects. By default, it is watched for a minute. */
+    void promoteWatchedModel(String name, String model, UnaryOperator<StoredSpec.Builder> spec) {
+        StoredSpec stored = spec.apply(StoredSpec.newBuilder()
+                        .setName(name)
+                        .setModel(model)
+                        .setWatchSeconds(60)
+                        .addStages(StoredSpec.Stage.newBuilder().setPercent(100)))
+                .build();
+        List<Integer> targets = Cohorts.toList(Cohorts.intersect(
+                Cohorts.matchCohorts(state.getInventory(), RollbackScope.readSelector(stored.getSelector())),
+                Lineages.findCohorts(state.getLineages(), lineage -> lineage.getPromotionsCount() > 0)));
+        applyCommand(command -> command.setStartRollout(StartRollout.newBuilder()
+                .setRollout(RolloutRecord.newBuilder()
+                        .setId(Rollouts.computeId(state, name, model))
+                        .setName(name)
+                        .setModel(Models.getModel(state, model).getManifest())
+                        .setSpec(stored)
+                        .setGatePlan(ByteString.copyFromUtf8("plan"))
+                        .setWatchMillis(1000 * stored.getWatchSeconds())
+                        .addAllTargetCohortIds(targets)
+                        .addStages(RolloutRecord.Stage.newBuilder().addAllAddedCohortIds(targets)))));
+        advanceRollout(name);
     }
 
     void rollBack(String name, Integer... cohortIds) {

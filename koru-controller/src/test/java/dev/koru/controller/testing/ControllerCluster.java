@@ -78,7 +78,7 @@ public final class ControllerCluster {
     private final Map<String, Controller> controllers = new TreeMap<>();
     private final Map<String, MeterRegistry> registries = new TreeMap<>();
     private final Map<String, Topology> knownTopologies = new TreeMap<>();
-    private final EdgeNode edge;
+    private EdgeNode edge;
     private int requestCount;
 
     public ControllerCluster() {
@@ -157,6 +157,12 @@ public final class ControllerCluster {
 
     public EdgeNode getEdge() {
         return edge;
+    }
+
+    /** Restarts the edge node without its view and its history, as after a rebuild. */
+    public void replaceEdge() {
+        getMachine(EDGE_NAME).kill();
+        edge = new EdgeNode(startProcess(EDGE_NAME));
     }
 
     public SimulatedMachine getMachine(String name) {

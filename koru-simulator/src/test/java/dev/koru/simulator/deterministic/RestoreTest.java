@@ -26,6 +26,7 @@ import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.rollout.RetryRequest;
 import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutProgress;
+import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.controller.Controller;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Generations;
@@ -187,6 +188,33 @@ class RestoreTest {
         runSeconds(90);
 
         assertThat(fleet.robots()).allMatch(robot -> robot.isRunning(VirtualModel.INSTALLED.getDigest()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void rolloutThatFollowedTheBackupIsWatchedAndCanBeRolledBack(boolean gatewaySurvives) throws IOException {
+        byte[] backup = createBackup();
+        VirtualModel model = promoteModel();
+        if (gatewaySurvives) {
+            restoreOnControllers(backup);
+        } else {
+            restoreBackup(backup, true);
+        }
+        operator.registerModel(model);
+
+        client.mutate((api, context) ->
+                api.models().setBaseline(context, model.getName(), BaselineRequest.of(Selector.ALL, false)));
+        runSeconds(60);
+
+        String name = gatewaySurvives ? model.getName() : "restored-1";
+        RolloutStatus rollout = client.call(api -> api.rollouts().getStatus(name));
+        assertThat(rollout.watchedUntil()).isNotNull();
+        assertThat(fleet.robots()).allMatch(robot -> robot.isRunning(model.getDigest()));
+        operator.rollBack(rollout);
+        runSeconds(30);
+        assertThat(fleet.robots()).allMatch(robot -> robot.isRunning(VirtualModel.INSTALLED.getDigest()));
+        assertThat(client.call(api -> api.rollouts().getProgress(name)).revertConfirmed())
+                .isTrue();
     }
 
     /** Restores {@code backup} on empty disks. The dedicated gateway keeps its own. */
