@@ -7,6 +7,7 @@ import dev.koru.agent.report.FrameSender;
 import dev.koru.agent.report.LostModel;
 import dev.koru.agent.report.ReportCollector;
 import dev.koru.agent.report.ReportSpool;
+import dev.koru.agent.storage.AgentState;
 import dev.koru.agent.storage.ModelSlot;
 import dev.koru.agent.storage.SpoolBlock;
 import dev.koru.protocol.ModelDigests;
@@ -71,8 +72,12 @@ public final class Agent {
         collector = new ReportCollector(eventLoop, random, bootId, spool, sender);
         supervisor = new ModelSupervisor(eventLoop, random, config, ports, new SupervisorListener());
         sender.setFailureListener(bootId, supervisor::recordUndeliveredSignals);
+        AgentState state = supervisor.getState();
         collector.setModel(
-                ModelDigests.toModelId(supervisor.getState().getKnownGood().getDigest()), false);
+                state.hasRunningModelId() && ports.controlProcess().isPreviousRevertRunning()
+                        ? state.getRunningModelId()
+                        : ModelDigests.toModelId(state.getKnownGood().getDigest()),
+                false);
         updateSite();
     }
 

@@ -18,7 +18,7 @@ public interface ControlProcess {
         /** The model failed to load, or the process crashed while running it. */
         void onModelFailed(String digest);
 
-        /** The pending switch has restarted the robot's program, so further reports are those of its model. */
+        /** The robot's program has left its previous model during a pending switch, so further reports are those of {@code digest}. */
         default void onSwitchStarted(String digest) {}
 
         /** The control process has given up its permit. That is no failure, unless {@link #onModelFailed} follows. */
@@ -55,6 +55,11 @@ public interface ControlProcess {
 
     /** Returns true if a process of the previous agent may still be running, and has not returned. */
     default boolean isAwaitingPreviousProcess() {
+        return false;
+    }
+
+    /** Returns true at the start if the revert that follows the previous agent's death is still in progress. */
+    default boolean isPreviousRevertRunning() {
         return false;
     }
 

@@ -80,6 +80,9 @@ public final class HookControlProcess extends LocalControlProcess {
     /** The hooks and the watchdog of the previous agent. Its revert continues until this agent starts a switch. */
     private List<ProcessHandle> orphans;
 
+    /** Reports have the previous agent's model, until its orphans exit by themselves or this agent's first switch ends. */
+    private boolean previousRevertRunning;
+
     private @Nullable Listener listener;
     private ModelAssignment assignment = ModelAssignment.NONE;
     private @Nullable String selectedDigest;
@@ -120,6 +123,7 @@ public final class HookControlProcess extends LocalControlProcess {
         this.fingerprints = fingerprints;
         checks = new HookModelChecks(checker, fingerprints);
         orphans = hookRunner.findProcesses();
+        previousRevertRunning = !orphans.isEmpty();
         watchdog = new HookWatchdog(hookRunner);
         safeStop = new SafeStopHook(eventLoop, hookRunner, this::onSafeStopExit);
         retryTimer = new DeadlineTimer(eventLoop, this::retryFallback);
@@ -156,6 +160,11 @@ public final class HookControlProcess extends LocalControlProcess {
     }
 
     @Override
+    public boolean isPreviousRevertRunning() {
+        return previousRevertRunning;
+    }
+
+    @Override
     public boolean tryExpireSafePoint() {
         if (hookRunner.getHooks().preload().isEmpty()) {
             return false;
@@ -168,6 +177,7 @@ public final class HookControlProcess extends LocalControlProcess {
     public void stopSafely(String reason) {
         fallbackRunning = false;
         killOrphans();
+        endPreviousRevert();
         safeStop.stopRobot(reason);
     }
 
@@ -198,6 +208,7 @@ public final class HookControlProcess extends LocalControlProcess {
 
     @Override
     void submitReport(SocketClient client, Runnable submission) {
+        detectEndOfPreviousRevert();
         restartDetector.submitReport(client, submission);
     }
 
@@ -409,6 +420,7 @@ public final class HookControlProcess extends LocalControlProcess {
 
     private void completeSwitch() {
         fallbackProblem = null;
+        previousRevertRunning = false;
         switchPending = false;
         fallbackRunning = Objects.equals(selectedDigest, assignment.fallbackDigest());
         LOG.info("Running model: {}", Objects.requireNonNullElse(selectedDigest, "none"));
@@ -503,7 +515,21 @@ public final class HookControlProcess extends LocalControlProcess {
         }
     }
 
+    private void detectEndOfPreviousRevert() {
+        if (!orphans.isEmpty() && orphans.stream().noneMatch(ProcessHandle::isAlive)) {
+            endPreviousRevert();
+        }
+    }
+
+    private void endPreviousRevert() {
+        if (previousRevertRunning && assignment.fallbackDigest() != null) {
+            previousRevertRunning = false;
+            Objects.requireNonNull(listener).onSwitchStarted(assignment.fallbackDigest());
+        }
+    }
+
     private void killOrphans() {
+        detectEndOfPreviousRevert();
         orphans.forEach(ProcessTrees::killTree);
         orphans = List.of();
     }

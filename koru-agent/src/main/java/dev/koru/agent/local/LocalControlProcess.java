@@ -37,11 +37,15 @@ public abstract sealed class LocalControlProcess implements ControlProcess
 
     @Override
     public Optional<Diagnosis> findProblem() {
-        return eventLoop.getTimeMillis() < reportDeadlineMillis
+        return isReporting()
                 ? Optional.empty()
                 : Optional.of(new Diagnosis(
                         RobotStatus.Condition.CONDITION_NOT_REPORTING,
                         "no process writes reports to the control socket; it may be frozen or have exited"));
+    }
+
+    boolean isReporting() {
+        return eventLoop.getTimeMillis() < reportDeadlineMillis;
     }
 
     void onReport(HealthReport report) {

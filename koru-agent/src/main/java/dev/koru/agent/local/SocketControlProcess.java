@@ -62,6 +62,10 @@ public final class SocketControlProcess extends LocalControlProcess {
     private @Nullable String preloadedDigest;
     private @Nullable String failedDigest;
     private @Nullable String unretainableDigest;
+
+    /** The last request of a client that had already stopped reporting when it was assigned its preload. */
+    private OptionalLong stalledRequestMillis = OptionalLong.empty();
+
     private long revertSequence;
     private boolean revertConfirmed;
     private boolean awaitingPreviousProcess;
@@ -94,6 +98,9 @@ public final class SocketControlProcess extends LocalControlProcess {
         }
         if (!Objects.equals(assignment.preloadDigest(), this.assignment.preloadDigest())) {
             preloadedDigest = null;
+            stalledRequestMillis = attachment != null && isSilent(attachment.getClient()) && !isReporting()
+                    ? OptionalLong.of(attachment.getClient().getLastRequestMillis())
+                    : OptionalLong.empty();
             loadTimer.setDelay(options.loadTimeout().toMillis());
         }
         if (!Objects.equals(assignment.fallbackDigest(), this.assignment.fallbackDigest())) {
@@ -194,7 +201,7 @@ public final class SocketControlProcess extends LocalControlProcess {
         if (attachment != null && client == attachment.getClient()) {
             // A crash during a load or a switch is attributed to the new model.
             String digest = isLoadingFallback() ? assignment.fallbackDigest() : runningDigest;
-            if (isLoading() || (assignment.preloadDigest() != null && assignment.permit() != null)) {
+            if ((isLoading() && !isStalled()) || (assignment.preloadDigest() != null && assignment.permit() != null)) {
                 digest = assignment.preloadDigest();
             }
             String retainedDigest = assignment.retainedDigest();
@@ -226,6 +233,7 @@ public final class SocketControlProcess extends LocalControlProcess {
     private void closeAttachment() {
         Objects.requireNonNull(attachment).close();
         attachment = null;
+        stalledRequestMillis = OptionalLong.empty();
         fallbackLoadTimer.cancel();
         options.attachmentListener().accept(false);
     }
@@ -251,8 +259,19 @@ public final class SocketControlProcess extends LocalControlProcess {
         return attachment != null && digest != null && !digest.equals(preloadedDigest) && !attachment.isLoaded(digest);
     }
 
+    /** Returns true if the client has sent nothing since before its preload, which therefore is not the cause. */
+    private boolean isStalled() {
+        return attachment != null
+                && stalledRequestMillis.equals(
+                        OptionalLong.of(attachment.getClient().getLastRequestMillis()));
+    }
+
     private void onLoadTimeout() {
-        if (isLoading()) {
+        if (stalledRequestMillis.isPresent()) {
+            // The load has not started, or started late.
+            stalledRequestMillis = isStalled() ? stalledRequestMillis : OptionalLong.empty();
+            loadTimer.setDelay(options.loadTimeout().toMillis());
+        } else if (isLoading()) {
             failLoad(Objects.requireNonNull(assignment.preloadDigest()));
         }
     }

@@ -134,6 +134,34 @@ class HookSwitchTest implements ControlProcess.Listener {
         assertThat(readFile("running")).isEqualTo("old");
     }
 
+    /** The new agent cannot start its own hook, because its check of the model does not end. */
+    @Test
+    void reportsHaveThePreviousAgentsModelUntilItsWatchdogHasReverted() throws Exception {
+        runModel("good");
+        assertThat(callOnLoop(control::isPreviousRevertRunning)).isFalse();
+        runCandidate("good");
+        writeHook("activate", "touch started; await release; switch");
+        CompletableFuture<?> unused = callOnLoop(control::prepareExit);
+        waitForFile("started");
+        environment.close();
+        checksBlocked = true;
+        startAgent();
+        assignModel("good");
+        reportSocket = new ReportSocket(directory, environment, eventLoop, control);
+        SocketChannel reporter = reportSocket.connectAndReport();
+        assertThat(callOnLoop(control::isPreviousRevertRunning)).isTrue();
+        assertThat(events).noneMatch(event -> event.startsWith("started"));
+
+        Files.createFile(directory.resolve("release"));
+
+        waitUntil(() -> {
+            ReportSocket.sendReport(reporter);
+            return events.stream().anyMatch(event -> event.startsWith("started good"));
+        });
+        assertThat(readFile("running")).isEqualTo("good");
+        checksBlocked = false;
+    }
+
     @Test
     void resumedAgentEndsTheRevertOfItsOwnWatchdog() throws Exception {
         runModel("good");
@@ -596,7 +624,7 @@ class HookSwitchTest implements ControlProcess.Listener {
 
     @Override
     public void onSwitchStarted(String digest) {
-        events.add("started " + digest + " after report " + reportSocket.getReportCount());
+        events.add("started " + digest + " after report " + (reportSocket == null ? 0 : reportSocket.getReportCount()));
     }
 
     @Override

@@ -306,6 +306,27 @@ class SocketControlProcessTest implements ControlProcess.Listener {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    void processThatHungBeforeItsPreloadFailsThatOnlyIfItResumes(boolean resumes) throws IOException {
+        runModel(2, OLD);
+        simulation.runFor(Duration.ofSeconds(15));
+        assignModels(OLD, NEW, null);
+        simulation.runFor(Duration.ofMinutes(25));
+        assertThat(events).isEmpty();
+
+        if (resumes) {
+            client.recordRequest(eventLoop.getTimeMillis());
+            simulation.runFor(Duration.ofMinutes(9));
+            assertThat(events).isEmpty();
+            simulation.runFor(Duration.ofMinutes(11));
+        } else {
+            control.onClientClosed(client);
+        }
+
+        assertThat(events).containsExactly("failed " + (resumes ? NEW : OLD));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     void revertOfAClientWithABacklogEndsTheLeaseFirst(boolean hasBacklog) throws IOException {
         runModel(2, OLD);
         backlogged = hasBacklog;

@@ -8,9 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.koru.agent.SingleRobotFixture;
+import dev.koru.agent.control.ControlProcess;
+import dev.koru.agent.control.ModelAssignment;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.RobotLimits;
+import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.Summary;
 import java.time.Duration;
@@ -30,6 +33,40 @@ class SummaryTest extends SingleRobotFixture {
                 .hasSize(10)
                 .allMatch(frame ->
                         frame.getBlocksCount() == 1 && frame.getSummaries(0).getAgeMillis() == 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsOfARestartedAgentHaveTheCandidateWhileItsRevertRuns(boolean revertRunning) {
+        activateCandidate();
+        cluster.runSeconds(3);
+        robot.start(eventLoop -> new ControlProcess() {
+            @Override
+            public void start(Listener listener) {}
+
+            @Override
+            public void applyAssignment(ModelAssignment assignment) {}
+
+            @Override
+            public boolean isSwitchPending() {
+                return true;
+            }
+
+            @Override
+            public boolean isPreviousRevertRunning() {
+                return revertRunning;
+            }
+
+            @Override
+            public void stopSafely(String reason) {}
+        });
+
+        robot.submitReports(NORMAL_REPORT, 3);
+        deliverFrames();
+
+        assertThat(cluster.listBlocks())
+                .extracting(ReportBlock::getModelId)
+                .containsOnly(ModelDigests.toModelId((revertRunning ? MODEL_B : MODEL_A).getDigest()));
     }
 
     @Test
