@@ -110,7 +110,7 @@ public final class RobotService implements RobotApi {
                                     .setRobotStatusQuery(RobotStatusQuery.newBuilder()
                                             .addRobotIds(robotId)
                                             .setLimit(1)
-                                            .setIncludeModelChanges(true)))
+                                            .setIncludeModelChanges(true).setIncludeSpooledModels(true)))
                     .thenApply(responses -> new TimelineBuilder(state, robotId)
                             .buildTimeline(responses.stream()
                                     .flatMap(response -> response.getRobotStatusPage().getRobotsList().stream())

@@ -11,7 +11,6 @@ import dev.koru.controller.state.Rollouts;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.RobotStatusPage;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -55,7 +54,7 @@ final class TimelineBuilder {
 
     /** {@code records} has one element for each partition to which the robot has belonged. */
     RobotTimeline buildTimeline(List<RobotStatusPage.Robot> records) {
-        List<RobotStatusPage.ModelChange> changes = mergeChanges(records);
+        List<RobotStatusPage.ModelChange> changes = TimelineMerger.mergeChanges(records);
         Map<Integer, List<DecisionRecord>> decisionsByCohortId = new HashMap<>();
         return new RobotTimeline(
                 records.stream()
@@ -74,20 +73,6 @@ final class TimelineBuilder {
                                 decisionsByCohortId.computeIfAbsent(
                                         changes.get(index).getCohortId(), this::listDecisions)))
                         .toList());
-    }
-
-    /** Each partition records the model with which the robot arrives, which need not be a change. */
-    private static List<RobotStatusPage.ModelChange> mergeChanges(List<RobotStatusPage.Robot> records) {
-        List<RobotStatusPage.ModelChange> starts = records.stream()
-                .flatMap(record -> record.getModelChangesList().stream())
-                .sorted(Comparator.comparingLong(RobotStatusPage.ModelChange::getEpochSeconds))
-                .toList();
-        return IntStream.range(0, starts.size())
-                .filter(index -> index == 0
-                        || starts.get(index).getModelId()
-                                != starts.get(index - 1).getModelId())
-                .mapToObj(starts::get)
-                .toList();
     }
 
     private RobotTimeline.ModelStart describeChange(

@@ -77,6 +77,13 @@ final class ModelRuns {
         return changes;
     }
 
+    List<Long> listLastSeconds() {
+        return runs.stream()
+                .filter(run -> run.kind != Kind.RETURN)
+                .map(run -> run.lastSeconds)
+                .toList();
+    }
+
     boolean isObserved(long seconds) {
         int index = findRunIndex(seconds);
         return index >= 0 && runs.get(index).lastSeconds >= seconds;

@@ -23,6 +23,11 @@ record ModelTimeline(ByteString encoded) {
         return decodeRuns().listChanges(0, modelId -> 0);
     }
 
+    /** Returns one time for each element of {@link #listChanges}. */
+    List<Long> listLastEvidenceSeconds() {
+        return decodeRuns().listLastSeconds();
+    }
+
     /** Returns the timeline after {@code edit}. Only feature level 3 can store the result. */
     ModelTimeline withRuns(Consumer<ModelRuns> edit) {
         ModelRuns runs = decodeRuns();

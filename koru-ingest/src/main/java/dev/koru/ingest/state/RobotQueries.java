@@ -217,7 +217,7 @@ public final class RobotQueries {
         Set<Integer> cohortIds = new LinkedHashSet<>(query.getCohortIdsList());
         if (query.getRobotIdsCount() > 0) {
             return selectRobots(query.getRobotIdsList()).stream()
-                    .filter(robot -> robot.cohortId != RobotState.NO_COHORT || robot.getStatus() != null)
+                    .filter(robot -> robot.cohortId != RobotState.NO_COHORT || robot.getStatus() != null || query.getIncludeSpooledModels())
                     .filter(robot -> cohortIds.isEmpty() || cohortIds.contains(robot.cohortId))
                     .map(List::of)
                     .toList();
@@ -255,6 +255,9 @@ public final class RobotQueries {
                 .setDuplicated(!robot.listConcurrentStatuses().isEmpty())
                 .addAllModelChanges(query.getIncludeModelChanges() ? robot.timeline.listChanges() : List.of())
                 .setConnected(robot.isConnected(state.gateways));
+        if (query.getIncludeSpooledModels()) {
+            row.addAllLastEvidenceEpochSeconds(robot.timeline.listLastEvidenceSeconds());
+        }
         Optional.ofNullable(robot.getStatus()).ifPresent(row::setStatus);
         robot.getLastSeenMillis().ifPresent(millis -> row.setLastSeenAgeMillis(state.clockMillis - millis));
         return row.build();

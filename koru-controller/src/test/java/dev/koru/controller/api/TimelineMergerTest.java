@@ -1,0 +1,44 @@
+package dev.koru.controller.api;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.protocol.wire.RobotStatusPage;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TimelineMergerTest {
+    /** A run is {@code MODEL:START:LAST_EVIDENCE}, and a change {@code MODEL:START}. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "lease ended offline,               2:10:20 1:200:200,          1:130:190,     2:10 1:130",
+        "candidate outlasted last contact,  2:10:20 1:21:55,            2:20:40,       2:10 1:41",
+        "model ran only offline,            1:10:90,                    2:30:40,       1:10 2:30 1:41",
+        "status is dated after the switch,  1:1:5 2:20:20 3:200:200,    1:19:110,      1:1 3:200",
+        "short run overlaps a reconnection, 1:10:10 3:50:50,            2:48:51,       1:10 2:48 3:50",
+        "run overlaps a later change,       1:10:103 3:101:101,         1:50:102,      1:10 3:101"
+    })
+    void insertsTheRunsOfAPartitionThatHasOnlySpooledReports(
+            String description, String presentRuns, String spooledRuns, String expectedChanges) {
+        RobotStatusPage.Robot present = createRecord(3, presentRuns);
+        RobotStatusPage.Robot spooled = createRecord(-1, spooledRuns);
+
+        assertThat(List.of(List.of(present, spooled), List.of(spooled, present)))
+                .map(records -> TimelineMerger.mergeChanges(records).stream()
+                        .map(change -> change.getModelId() + ":" + change.getEpochSeconds())
+                        .collect(joining(" ")))
+                .as(description)
+                .containsOnly(expectedChanges);
+    }
+
+    private static RobotStatusPage.Robot createRecord(int cohortId, String runs) {
+        RobotStatusPage.Robot.Builder record = RobotStatusPage.Robot.newBuilder().setCohortId(cohortId);
+        for (String run : runs.split(" ", -1)) {
+            String[] fields = run.split(":", -1);
+            record.addModelChangesBuilder().setModelId(Long.parseLong(fields[0])).setEpochSeconds(Long.parseLong(fields[1]));
+            record.addLastEvidenceEpochSeconds(Long.parseLong(fields[2]));
+        }
+        return record.build();
+    }
+}
