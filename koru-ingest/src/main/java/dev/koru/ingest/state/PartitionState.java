@@ -210,6 +210,10 @@ final class PartitionState {
         return featureLevel >= FeatureLevels.FIFTH;
     }
 
+    boolean hasSixthLevel() {
+        return featureLevel >= FeatureLevels.SIXTH;
+    }
+
     /** Takes the feature level and the wall clock of the entry that is about to be applied. */
     void beginEntry(PartitionEntry entry) {
         long skewMillis = arrivalEpochMillis - entry.getEpochMillis();

@@ -15,6 +15,9 @@ final class RecentEvidence {
     /** Reports that are further apart leave time for a restart or another model. */
     private static final long MAX_GAP_SECONDS = 2;
 
+    /** The time within which the older part of a backlog follows its newer part. */
+    private static final long BACKLOG_RETENTION_SECONDS = 600;
+
     private final List<ReportPeriod> periods;
     private @Nullable LastStatus lastStatus;
 
@@ -25,9 +28,9 @@ final class RecentEvidence {
 
     /**
      * Returns the time of a status, which is not before that of an earlier one of its boot. Drops the periods that ended
-     * before it, or that a wrong wall clock has dated after {@code nowSeconds}.
+     * before it, or that a wrong wall clock has dated after {@code nowSeconds}. Feature level 6 keeps a recent backlog.
      */
-    long recordStatus(long bootId, long sendSeconds, long nowSeconds) {
+    long recordStatus(long bootId, long sendSeconds, long nowSeconds, boolean hasSixthLevel) {
         long seconds = lastStatus != null && lastStatus.getBootId() == bootId
                 ? Math.max(sendSeconds, Math.min(lastStatus.getEpochSeconds(), nowSeconds))
                 : sendSeconds;
@@ -35,8 +38,14 @@ final class RecentEvidence {
                 .setBootId(bootId)
                 .setEpochSeconds(seconds)
                 .build();
-        periods.removeIf(period -> period.getLastSeconds() < seconds || period.getLastSeconds() > nowSeconds);
+        periods.removeIf(period -> period.getLastSeconds() > nowSeconds
+                || (period.getLastSeconds() < seconds && !(hasSixthLevel && isRecentBacklog(period, seconds))));
         return seconds;
+    }
+
+    private static boolean isRecentBacklog(ReportPeriod period, long statusSeconds) {
+        return period.getLastSeconds() - period.getFirstSeconds() > ModelTimeline.MAX_SKEW_SECONDS
+                && statusSeconds - period.getLastSeconds() <= BACKLOG_RETENTION_SECONDS;
     }
 
     void recordReports(long firstSeconds, long lastSeconds, long modelId) {

@@ -193,7 +193,8 @@ final class SummaryApplier {
                         change.getStatus(),
                         state.toEpochSeconds(sendMillis),
                         state.toEpochSeconds(state.clockMillis),
-                        robot.cohortId));
+                        robot.cohortId,
+                        state.hasSixthLevel()));
                 if (change.getStatus().getStopping() && isLatestFrame) {
                     long stopSeconds = state.toEpochSeconds(sendMillis);
                     addFallback(robot, change.getStatus(), stopSeconds, stopSeconds + 1);

@@ -203,6 +203,42 @@ class ModelTimelineTest {
         assertThat(listChanges()).containsExactly(tuple(0L, GOOD), tuple(20L, CANDIDATE), tuple(expectedSecond, GOOD));
     }
 
+    /** The robot ran the candidate until second 90, and its disk has lost those reports. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void candidateThatRanOfflineLastsUntilItsRestartAlthoughItsReportsAreLost() {
+        sendCanaryStatus(10, false);
+        partition.clockMillis = 92_000;
+
+        partition.applySummaries(
+                1,
+                TestFleet.createSummaryFrame(0, 1, 0)
+                        .setBootId(9)
+                        .setStatus(RobotStatus.newBuilder()
+                                .setSequence(1)
+                                .setRunningModelId(GOOD)
+                                .setKnownGoodModelId(GOOD)));
+
+        assertThat(listChanges()).hasSize(3).contains(tuple(10L, CANDIDATE));
+        assertAll(() -> assertThat(findIncidentModelId(60_000)).isEqualTo(CANDIDATE));
+    }
+
+    /** No status has the candidate, and its reports arrive last. */
+    @ParameterizedTest
+    @CsvSource({"5, 170", "6, 152"})
+    void statusBetweenTwoPartsOfABacklogKeepsTheNewerPart(int featureLevel, long expectedSecond) {
+        partition = TestPartition.createAtLevel(featureLevel);
+        connectRobot();
+        partition.clockMillis = 176_000;
+        sendReports(GOOD, 152, 169);
+        sendStatus(GOOD, 6000);
+        sendReports(GOOD, 170, 173);
+
+        sendReports(CANDIDATE, 35, 151);
+
+        assertThat(listChanges()).containsExactly(tuple(0L, GOOD), tuple(35L, CANDIDATE), tuple(expectedSecond, GOOD));
+    }
+
     /** The log clock stands still while all replicas are down, so a frame that waited seems older than the last one. */
     @Test
     void hasAStatusThatWaitedAtAnotherGatewayDuringAnOutage() {
