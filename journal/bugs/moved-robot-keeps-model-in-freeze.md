@@ -11,4 +11,7 @@ rejected: each rollback would reach the whole fleet, and cohort rollbacks would 
 
 **Test.** `CohortHistoryTest`, `MovedRobotTest`.
 
-**Cost.** A new field, from feature level 3. A robot that has the same model from a third cohort leaves it too.
+**Cost.** A new field, from feature level 3.
+
+**Remains.** A robot that has the same model from a third cohort leaves it too, and stops until it has one of its new cohort if it stores none. The robot's own former cohort would not suffice, because it may
+have been moved twice while offline. A list for each robot was not tried. `RevertKnownIssuesTest.movedRobotIgnoresTheRollbackOfAnotherRobotsFormerCohort` is the expected failure.

@@ -14,4 +14,4 @@ state has changed since its stamp or an order is unsettled.
 **Test.** `RefusedRobotTest`.
 
 **Cost.** One section of the view, which needs no feature level. A revoked key can read its cohort's site name and revoked digests.
-The robot cannot confirm the revert, so `--wait` still exits with 10. A robot that a restore has erased from the inventory gets nothing.
+The robot cannot confirm the revert, so `--wait` still exits with 10. A robot that a restore has erased from the inventory gets the directive of its last promotion's cohort, if the backup has that cohort.

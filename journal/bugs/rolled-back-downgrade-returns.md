@@ -11,5 +11,6 @@
 **What no fix can change.** A *rollback* of v2 still returns to v1, and now pages. The cohort has two models, and both were rolled back, so each of the three outcomes breaks a promise: keeping v2 leaves a harmful model on the fleet, stopping lets a false alarm halt the fleet, and v1 was rolled back. The log cannot tell a downgrade that was withdrawn because v1 is harmful from one that was withdrawn because v2 looked good again. v1 is the only outcome that undoes the decision which the rollback names. For the same reason, a downgrade that was only a candidate leaves its model's earlier promotion standing, and a rollback omits a cohort without any fallback: its robots can only keep the model or stop, and a confirmed recall chooses the latter.
 
 **Test.** `RollbackControlTest.rolledBackModelDoesNotReturnWhenTheLastOtherOneIsRecalled` and `rollbackPagesIfTheOnlyOtherModelWasRolledBack`; `OperatorHistoryTest`.
+`RevertKnownIssuesTest.rollbackDoesNotReturnToARolledBackDowngrade` is the expected failure.
 
 **Cost.** Needs feature level 4. For the time before the decision is saved, see [recall-order-starts-revoked-fallback](recall-order-starts-revoked-fallback.md).

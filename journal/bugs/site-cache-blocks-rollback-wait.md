@@ -10,4 +10,5 @@
 
 **Test.** `RevertConfirmationTest.siteCacheIsNotCountedAsARobot`.
 
-**Cost.** A robot that also runs a cache, and is offline since its status was lost, is not awaited.
+**Remains.** A robot that also runs a cache, and is offline since its status was lost, is not awaited. No node can tell it from a mere cache, for which the wait must end.
+`RevertKnownIssuesTest.rollbackAfterARebuildAwaitsAnOfflineRobotThatAlsoRunsACache` is the expected failure.

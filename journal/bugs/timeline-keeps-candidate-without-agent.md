@@ -10,4 +10,7 @@
 
 **Test.** `ModelTimelineTest.candidateEndsWhenItsAgentStops` and `candidateEndsWithTheLastEvidenceOfAKilledAgent`, and `SummaryTest.stopSignalHasAStatusThatEndsTheCandidate`.
 
-**Cost.** One optional field of the status. A canary that ran offline and lost those reports is shown on the old model from its last contact.
+**Cost.** One optional field of the status.
+
+**Remains.** A canary that ran offline and lost those reports is shown on the old model from its last contact. One whose agent died at that contact sends the same.
+`ModelTimelineTest.candidateThatRanOfflineLastsUntilItsRestartAlthoughItsReportsAreLost` is the expected failure.

@@ -33,10 +33,13 @@ class TimelineMergerTest {
     }
 
     private static RobotStatusPage.Robot createRecord(int cohortId, String runs) {
-        RobotStatusPage.Robot.Builder record = RobotStatusPage.Robot.newBuilder().setCohortId(cohortId);
+        RobotStatusPage.Robot.Builder record =
+                RobotStatusPage.Robot.newBuilder().setCohortId(cohortId);
         for (String run : runs.split(" ", -1)) {
             String[] fields = run.split(":", -1);
-            record.addModelChangesBuilder().setModelId(Long.parseLong(fields[0])).setEpochSeconds(Long.parseLong(fields[1]));
+            record.addModelChangesBuilder()
+                    .setModelId(Long.parseLong(fields[0]))
+                    .setEpochSeconds(Long.parseLong(fields[1]));
             record.addLastEvidenceEpochSeconds(Long.parseLong(fields[2]));
         }
         return record.build();

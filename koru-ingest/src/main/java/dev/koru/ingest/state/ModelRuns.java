@@ -93,7 +93,8 @@ final class ModelRuns {
      * The rule of feature level 5 for a status. It does not precede an earlier status of its boot, and the reports that have
      * overtaken it are added again, so that they date the return of their model.
      */
-    void addOrderedStatus(long bootId, RobotStatus status, long sendSeconds, long nowSeconds, int cohortId, boolean hasSixthLevel) {
+    void addOrderedStatus(
+            long bootId, RobotStatus status, long sendSeconds, long nowSeconds, int cohortId, boolean hasSixthLevel) {
         long seconds = recent.recordStatus(bootId, sendSeconds, nowSeconds, hasSixthLevel);
         addStatus(seconds, nowSeconds, status.getRunningModelId(), cohortId, true);
         restoreLaterReports(seconds, status.getRunningModelId(), cohortId);

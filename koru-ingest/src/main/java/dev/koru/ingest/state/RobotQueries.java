@@ -217,7 +217,9 @@ public final class RobotQueries {
         Set<Integer> cohortIds = new LinkedHashSet<>(query.getCohortIdsList());
         if (query.getRobotIdsCount() > 0) {
             return selectRobots(query.getRobotIdsList()).stream()
-                    .filter(robot -> robot.cohortId != RobotState.NO_COHORT || robot.getStatus() != null || query.getIncludeSpooledModels())
+                    .filter(robot -> robot.cohortId != RobotState.NO_COHORT
+                            || robot.getStatus() != null
+                            || query.getIncludeSpooledModels())
                     .filter(robot -> cohortIds.isEmpty() || cohortIds.contains(robot.cohortId))
                     .map(List::of)
                     .toList();

@@ -1,18 +1,18 @@
 package dev.koru.simulator.deterministic;
 
-import org.junit.jupiter.api.BeforeEach;
-import java.util.List;
-import dev.koru.api.report.SplitRequest;
-import dev.koru.api.fleet.InventoryRow;
-import dev.koru.api.fleet.InventoryImport;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.api.fleet.InventoryImport;
+import dev.koru.api.fleet.InventoryRow;
+import dev.koru.api.report.SplitRequest;
 import dev.koru.api.robot.TimelineQuery;
 import dev.koru.simulator.history.ExactTimelines;
 import dev.koru.simulator.history.Interval;
 import dev.koru.testkit.Simulation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class OfflineTimelineTest {
@@ -47,8 +47,13 @@ class OfflineTimelineTest {
         fleet.client().mutate((api, context) -> api.fleet().importInventory(context, move));
         for (int round = 0; round < 2; round++) {
             simulation.runFor(Duration.ofSeconds(10));
-            int partitionCount = fleet.client().call(api -> api.cluster().getStatus()).partitions().size();
-            fleet.client().mutate((api, context) -> api.reports().splitPartitions(context, new SplitRequest(2 * partitionCount)));
+            int partitionCount = fleet.client()
+                    .call(api -> api.cluster().getStatus())
+                    .partitions()
+                    .size();
+            fleet.client()
+                    .mutate((api, context) ->
+                            api.reports().splitPartitions(context, new SplitRequest(2 * partitionCount)));
         }
         simulation.runFor(Duration.ofSeconds(10));
 

@@ -1,24 +1,24 @@
 package dev.koru.simulator.deterministic;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import dev.koru.api.rollout.StageSpec;
-import dev.koru.api.rollout.RolloutStatus;
-import dev.koru.api.rollout.RolloutSpec;
-import dev.koru.api.rollout.RolloutProgress;
-import dev.koru.api.rollout.RollbackRequest;
-import dev.koru.api.rollout.AdvanceRequest;
-import dev.koru.api.fleet.Selector;
-import dev.koru.api.fleet.InventoryRow;
-import dev.koru.api.fleet.InventoryImport;
-import dev.koru.api.cluster.SiteCacheAddress;
-import dev.koru.api.cluster.Settings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import dev.koru.api.cluster.Settings;
+import dev.koru.api.cluster.SiteCacheAddress;
+import dev.koru.api.fleet.InventoryImport;
+import dev.koru.api.fleet.InventoryRow;
+import dev.koru.api.fleet.Selector;
+import dev.koru.api.rollout.AdvanceRequest;
+import dev.koru.api.rollout.RollbackRequest;
+import dev.koru.api.rollout.RolloutProgress;
+import dev.koru.api.rollout.RolloutSpec;
+import dev.koru.api.rollout.RolloutStatus;
+import dev.koru.api.rollout.StageSpec;
 import dev.koru.testkit.Simulation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -59,7 +59,8 @@ class RevertKnownIssuesTest {
         rollBack(model.getName(), null);
 
         assertThat(robot.isRunning(model.getDigest())).isFalse();
-        assertAll(() -> assertThat(robot.isRunning(VirtualModel.INSTALLED.getDigest())).isFalse());
+        assertAll(() ->
+                assertThat(robot.isRunning(VirtualModel.INSTALLED.getDigest())).isFalse());
     }
 
     /** Site 2 has none of the three latest models. Only site 1, from which robot-4 comes, has rolled one back. */
@@ -92,15 +93,19 @@ class RevertKnownIssuesTest {
 
         rollBack(model.getName(), null);
 
-        assertThat(fleet.robots()).filteredOn(member -> member.isRunning(model.getDigest())).containsExactly(robot);
+        assertThat(fleet.robots())
+                .filteredOn(member -> member.isRunning(model.getDigest()))
+                .containsExactly(robot);
         RolloutProgress progress = fleet.client().call(api -> api.rollouts().getProgress(model.getName()));
         assertAll(() -> assertThat(progress.unrevertedCount()).isOne());
     }
 
     private void promoteRollout(String name, VirtualModel target, Selector selector) {
         List<StageSpec> stages = List.of(StageSpec.of(50, false, 20L), StageSpec.of(100, false, 20L));
-        RolloutSpec spec = new RolloutSpec(name, target.getName(), selector, stages, List.of(), 1L, false, true, List.of());
-        RolloutStatus status = fleet.client().mutate((api, context) -> api.rollouts().startRollout(context, spec));
+        RolloutSpec spec =
+                new RolloutSpec(name, target.getName(), selector, stages, List.of(), 1L, false, true, List.of());
+        RolloutStatus status =
+                fleet.client().mutate((api, context) -> api.rollouts().startRollout(context, spec));
         while (status.state().isActive()) {
             AdvanceRequest request = new AdvanceRequest(status.revision(), true, "test");
             status = fleet.client().mutate((api, context) -> api.rollouts().advanceRollout(context, name, request));
