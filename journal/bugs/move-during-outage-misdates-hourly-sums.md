@@ -8,8 +8,9 @@
 
 **Fix.** From feature level 5, the view has the time of the last import that moved a robot, and hourly sums use that. The partition's leader raises it to the last time at which its view was current, so a controller's slow wall clock misdates no move in a running partition. Posted incidents use that time too (`MovedRobotTest.incidentDuringAnOutageHasTheCohortOfItsTime`). The gate and timelines keep the entry's time.
 
-**Open.** Of several such imports in one outage, all get the time of the last. A time for each robot would add to every node's inventory, and was not tried. `ReportExportTest.datesEachOfSeveralImportsDuringAnOutage` shows it.
+**Several imports.** At first, all imports of one outage got the time of the last. The view now lists the recent imports with their moves, which a controller derives from its departures and its audit log.
+The partition's leader undoes the later ones, and proposes one entry for each import. That changes no format of a log. The list has the last 64 imports and 20,000 moves; earlier moves get the time of its oldest import.
 
-**Test.** `ReportExportTest.datesAMoveDuringAnOutageToItsImport` and `ignoresAnImportTimeAtWhichTheViewWasCurrent`, `InventoryControlTest`.
+**Test.** `ReportExportTest.datesAMoveDuringAnOutageToItsImport` and `ignoresAnImportTimeAtWhichTheViewWasCurrent`, `InventoryControlTest`, `ReportExportTest.datesEachOfSeveralImportsDuringAnOutage`, `MoveHistoryTest`.
 
-**Cost.** Feature level 5, and 7 bytes for each stored move.
+**Cost.** Feature level 5, and 7 bytes for each stored move. A view grows by up to about 100 KB.

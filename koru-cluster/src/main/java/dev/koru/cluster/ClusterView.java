@@ -5,6 +5,7 @@ import dev.koru.protocol.wire.ClusterSettings;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.MonitoredRollouts;
+import dev.koru.protocol.wire.RecentMoves;
 import dev.koru.protocol.wire.RetiredRobots;
 import dev.koru.protocol.wire.Revocations;
 import dev.koru.protocol.wire.Stamp;
@@ -25,7 +26,8 @@ public record ClusterView(
         Assignments assignments,
         MonitoredRollouts rollouts,
         Revocations revocations,
-        RetiredRobots retiredRobots) {
+        RetiredRobots retiredRobots,
+        RecentMoves recentMoves) {
     public static final ClusterView EMPTY = new ClusterView(
             Stamp.getDefaultInstance(),
             ClusterSettings.getDefaultInstance(),
@@ -34,7 +36,8 @@ public record ClusterView(
             Assignments.getDefaultInstance(),
             MonitoredRollouts.getDefaultInstance(),
             Revocations.getDefaultInstance(),
-            RetiredRobots.getDefaultInstance());
+            RetiredRobots.getDefaultInstance(),
+            RecentMoves.getDefaultInstance());
 
     public ClusterView applyUpdate(ViewUpdate update) {
         return new ClusterView(
@@ -45,7 +48,8 @@ public record ClusterView(
                 updateAssignments(update),
                 update.hasRollouts() ? update.getRollouts() : rollouts,
                 update.hasRevocations() ? update.getRevocations() : revocations,
-                update.hasRetiredRobots() || update.hasFleet() ? update.getRetiredRobots() : retiredRobots);
+                update.hasRetiredRobots() || update.hasFleet() ? update.getRetiredRobots() : retiredRobots,
+                update.hasRecentMoves() || update.hasFleet() ? update.getRecentMoves() : recentMoves);
     }
 
     /** Returns the update that turns this view into {@code next}. */
@@ -56,6 +60,7 @@ public record ClusterView(
 
         findChange(next, ClusterView::revocations).ifPresent(update::setRevocations);
         findChange(next, ClusterView::retiredRobots).ifPresent(update::setRetiredRobots);
+        findChange(next, ClusterView::recentMoves).ifPresent(update::setRecentMoves);
         if (!hasSameGeneration(next)) {
             return update.setFleet(next.fleet)
                     .setAssignments(next.assignments)
@@ -85,7 +90,8 @@ public record ClusterView(
                 share(assignments, other.assignments),
                 share(rollouts, other.rollouts),
                 revocations,
-                share(retiredRobots, other.retiredRobots));
+                share(retiredRobots, other.retiredRobots),
+                share(recentMoves, other.recentMoves));
     }
 
     private boolean hasSameGeneration(ClusterView other) {

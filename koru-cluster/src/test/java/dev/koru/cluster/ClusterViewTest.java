@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.MonitoredRollouts;
+import dev.koru.protocol.wire.RecentMoves;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.ViewUpdate;
 import java.util.List;
@@ -45,6 +46,19 @@ class ClusterViewTest {
         assertThat(update.hasFleet()).isFalse();
         assertThat(update.getFleetChange().getAdditions().getRobotNamesList()).containsExactly("c");
         assertThat(update.getFleetChange().getMovedRobotIdsList()).containsExactly(1);
+    }
+
+    @Test
+    void recentMovesLastUntilTheNextFleet() {
+        ClusterView moved = FIRST_VIEW.applyUpdate(ViewUpdate.newBuilder()
+                .setStamp(FIRST_VIEW.stamp())
+                .setRecentMoves(RecentMoves.newBuilder()
+                        .addImports(RecentMoves.Import.newBuilder().addRobotIds(1)))
+                .build());
+
+        assertThat(checkRoundTrip(FIRST_VIEW, moved).hasRecentMoves()).isTrue();
+        assertThat(checkRoundTrip(moved, moved).hasRecentMoves()).isFalse();
+        checkRoundTrip(moved, createView(2, FLEET));
     }
 
     @Test

@@ -30,6 +30,7 @@ final class FakeController {
             .setStamp(Stamp.newBuilder().setGeneration(1))
             .setSettings(ClusterSettings.newBuilder().setFeatureLevel(FeatureLevels.MAX_SUPPORTED))
             .setFleet(TestFleet.createFleet());
+    boolean omitsRecentMoves;
     FleetCounts counts = new FleetCounts();
     PartitionUpdate lastUpdate = PartitionUpdate.getDefaultInstance();
     ObservedModels observedModels = ObservedModels.getDefaultInstance();
@@ -73,7 +74,7 @@ final class FakeController {
     }
 
     private void sendView(Connection<ControllerResponse> connection) {
-        connection.send(ControllerResponse.newBuilder().setViewUpdate(view).build());
+        connection.send(ControllerResponse.newBuilder().setViewUpdate(omitsRecentMoves ? view.clone().clearRecentMoves() : view).build());
     }
 
     private final class Subscriber implements ConnectionListener<ControllerRequest> {

@@ -2,7 +2,6 @@ package dev.koru.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.protobuf.ByteString;
 import dev.koru.protocol.report.HealthReport;
@@ -10,7 +9,9 @@ import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.MetricReading;
 import dev.koru.protocol.report.ReportCodec;
 import dev.koru.protocol.wire.IngestRequest;
+import dev.koru.protocol.wire.RecentMoves;
 import dev.koru.protocol.wire.ReportQuery;
+import dev.koru.protocol.wire.ViewUpdate;
 import dev.koru.protocol.wire.StoredReport;
 import dev.koru.protocol.wire.StoredReportPage;
 import dev.koru.testkit.Simulation;
@@ -24,8 +25,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 class ReportExportTest {
     @Test
@@ -88,11 +90,34 @@ class ReportExportTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void datesEachOfSeveralImportsDuringAnOutage() throws IOException {
-        Map<String, Long> counts = countReportsAroundAnOutage(true);
+        assertThat(countReportsAroundAnOutage(true)).isEqualTo(Map.of("r0", 2L, "r1", 1L));
+    }
 
-        assertAll(() -> assertThat(counts).isEqualTo(Map.of("r0", 2L, "r1", 1L)));
+    /** Cohort 2 is at another site. A view has no moves up to an import that is too large. */
+    @ParameterizedTest
+    @CsvSource({"1, false, 1", "1, true, 0", "2, false, 0"})
+    void keepsTheStayOfARobotThatMovesAwayAndBackDuringAnOutage(
+            int cohortId, boolean hasLargeImport, long expectedAwayCount) throws IOException {
+        IngestCluster cluster = new IngestCluster(4);
+        cluster.storeReports(TestFleet.createReportFrame(0, 1, 1));
+        cluster.getAssignedNodes().forEach(name -> cluster.getMachine(name).kill());
+        for (int nextCohortId : List.of(cohortId, 0)) {
+            cluster.simulation.runFor(Duration.ofMinutes(1));
+            moveRobot(cluster, 0, nextCohortId, Duration.ZERO);
+        }
+        if (hasLargeImport) {
+            RecentMoves.Builder moves = cluster.controller.view.getRecentMovesBuilder();
+            moves.removeImports(0).getImportsBuilder(0).clearRobotIds().clearFormerCohortIds();
+        }
+        for (String name : cluster.getAssignedNodes()) {
+            cluster.startNode(name);
+        }
+
+        Map<String, Long> counts = countSpooledReports(cluster);
+
+        assertThat(counts.get("r0")).isEqualTo(3 - expectedAwayCount);
+        assertThat(counts.getOrDefault("r1", 0L)).isEqualTo(expectedAwayCount);
     }
 
     /** Robot 0 moves in the middle of an outage of 2 minutes, and spools one report 30 s before its move and one 30 s after it. */
@@ -135,11 +160,13 @@ class ReportExportTest {
         return countReportsByRevision(cluster);
     }
 
-    @Test
-    void ignoresAnImportTimeAtWhichTheViewWasCurrent() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ignoresAnImportTimeAtWhichTheViewWasCurrent(boolean hasEarlierController) throws IOException {
         IngestCluster cluster = new IngestCluster(4);
         cluster.storeReports(TestFleet.createReportFrame(0, 1, 1));
         cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.controller.omitsRecentMoves = hasEarlierController;
 
         moveRobot(cluster, 0, Duration.ofHours(-1));
         cluster.simulation.runFor(Duration.ofSeconds(5));
@@ -186,14 +213,19 @@ class ReportExportTest {
     }
 
     private static void moveRobot(IngestCluster cluster, int robotId, int cohortId, Duration controllerClockError) {
-        cluster.controller.view.getFleetBuilder().setRobotCohortIds(robotId, cohortId);
-        cluster.controller
-                .view
-                .getSettingsBuilder()
-                .setMoveEpochMillis(Simulation.START_TIME
-                        .plusMillis(cluster.simulation.getTimeMillis())
-                        .plus(controllerClockError)
-                        .toEpochMilli());
+        ViewUpdate.Builder view = cluster.controller.view;
+        long epochMillis = Simulation.START_TIME
+                .plusMillis(cluster.simulation.getTimeMillis())
+                .plus(controllerClockError)
+                .toEpochMilli();
+        view.getRecentMovesBuilder()
+                .addImportsBuilder()
+                .setStamp(view.getStamp().toBuilder().setIndex(view.getStamp().getIndex() + 1))
+                .setEpochMillis(epochMillis)
+                .addRobotIds(robotId)
+                .addFormerCohortIds(view.getFleet().getRobotCohortIds(robotId));
+        view.getFleetBuilder().setRobotCohortIds(robotId, cohortId);
+        view.getSettingsBuilder().setMoveEpochMillis(epochMillis);
         cluster.controller.publishView();
     }
 

@@ -8,6 +8,7 @@ import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.DesiredStates;
 import dev.koru.controller.state.FormerCohorts;
 import dev.koru.controller.state.Metrics;
+import dev.koru.controller.state.MoveHistory;
 import dev.koru.controller.state.RecoveryControl;
 import dev.koru.controller.state.ReturnedRollouts;
 import dev.koru.controller.state.Rollouts;
@@ -46,7 +47,8 @@ final class ViewBuilder {
                 sameAssignments ? view.assignments() : buildAssignments(state),
                 unchanged ? view.rollouts() : buildMonitoredRollouts(state),
                 RecoveryControl.describeRevocations(state),
-                sameInventory ? view.retiredRobots() : listRetiredRobots(state.getInventory()));
+                sameInventory ? view.retiredRobots() : listRetiredRobots(state.getInventory()),
+                sameInventory ? view.recentMoves() : MoveHistory.listRecentMoves(state));
         return view;
     }
 

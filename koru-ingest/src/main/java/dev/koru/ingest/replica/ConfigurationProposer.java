@@ -11,9 +11,13 @@ import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.RecentMoves;
 import dev.koru.protocol.wire.Stamp;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +43,14 @@ final class ConfigurationProposer {
 
     /** The last {@link #currentViewMillis} before a view with that move arrived, or at which the partition had applied the view. */
     private OptionalLong earliestMoveMillis = OptionalLong.empty();
+
+    /** For each import of the view's recent moves, the last {@link #currentViewMillis} before it arrived. */
+    private final Map<Stamp, OptionalLong> earliestImportTimesMillis = new HashMap<>();
+
+    private RecentMoves observedMoves = RecentMoves.getDefaultInstance();
+
+    /** The last entry that this replica proposed for one of several missed imports. */
+    private PartitionConfiguration lastPartialChange = PartitionConfiguration.getDefaultInstance();
 
     private boolean proposing;
     private boolean failed;
@@ -86,6 +98,14 @@ final class ConfigurationProposer {
                 observedMoveEpochMillis = view.settings().getMoveEpochMillis();
                 earliestMoveMillis = currentViewMillis;
             }
+            if (!view.recentMoves().equals(observedMoves)) {
+                observedMoves = view.recentMoves();
+                List<Stamp> stamps = observedMoves.getImportsList().stream()
+                        .map(RecentMoves.Import::getStamp)
+                        .toList();
+                earliestImportTimesMillis.keySet().retainAll(stamps);
+                stamps.forEach(stamp -> earliestImportTimesMillis.putIfAbsent(stamp, currentViewMillis));
+            }
             if (view.stamp().getGeneration() > 0
                     && context.services().controllers().hasCurrentView()) {
                 currentViewMillis = OptionalLong.of(context.eventLoop().getTimeMillis());
@@ -109,16 +129,28 @@ final class ConfigurationProposer {
         }
         PartitionConfiguration target = buildConfiguration(view, applied);
         requestedRobotIds.clear();
-        if (hasSameGeneration(view, applied)
+        boolean datesMoves = view.settings().hasMoveEpochMillis() && hasSameGeneration(view, applied);
+        MissedImports missed = new MissedImports(view, context.partitionId(), applied.getStamp());
+        List<RecentMoves.Import> imports = datesMoves ? missed.listOwnImports() : List.of();
+        if (imports.size() <= 1
+                && hasSameGeneration(view, applied)
                 && target.toBuilder().setStamp(applied.getStamp()).build().equals(applied)) {
             appliedView = view;
             failed = false;
             return;
         }
         proposing = true;
-        PartitionConfiguration.Builder change = omitInventory(target, applied).toBuilder();
-        if (view.settings().hasMoveEpochMillis() && hasSameGeneration(view, applied)) {
-            change.setMoveEpochMillis(limitMoveTime(view.settings().getMoveEpochMillis()));
+        PartitionConfiguration next = imports.size() > 1 ? missed.undoLaterImports(target, imports.get(0)) : target;
+        PartitionConfiguration.Builder change = omitInventory(next, applied).toBuilder();
+        if (!imports.isEmpty()) {
+            change.setMoveEpochMillis(limitMoveTime(
+                    imports.get(0).getEpochMillis(),
+                    earliestImportTimesMillis.getOrDefault(imports.get(0).getStamp(), OptionalLong.empty())));
+        } else if (datesMoves) {
+            change.setMoveEpochMillis(limitMoveTime(view.settings().getMoveEpochMillis(), earliestMoveMillis));
+        }
+        if (imports.size() > 1) {
+            lastPartialChange = change.clone().clearInventory().build();
         }
         log.proposeEntry(PartitionEntry.newBuilder()
                         .setConfiguration(Compression.compress(change.build().toByteString())))
@@ -129,13 +161,16 @@ final class ConfigurationProposer {
      * A controller whose wall clock is behind must not date a move before the partition's previous one, or to a time at which
      * this replica's view was current and lacked it.
      */
-    private long limitMoveTime(long moveEpochMillis) {
-        long limitedMillis =
-                Math.max(moveEpochMillis, log.getState().getRobots().getLastDepartureEpochMillis());
-        if (earliestMoveMillis.isEmpty()) {
+    private long limitMoveTime(long moveEpochMillis, OptionalLong earliestMillis) {
+        // The departures of a partial change have the time of its entry, which follows all missed imports.
+        long previousMillis = log.getState().getConfiguration().getStamp().equals(lastPartialChange.getStamp())
+                ? lastPartialChange.getMoveEpochMillis()
+                : log.getState().getRobots().getLastDepartureEpochMillis();
+        long limitedMillis = Math.max(moveEpochMillis, previousMillis);
+        if (earliestMillis.isEmpty()) {
             return limitedMillis;
         }
-        long ageMillis = context.eventLoop().getTimeMillis() - earliestMoveMillis.getAsLong();
+        long ageMillis = context.eventLoop().getTimeMillis() - earliestMillis.getAsLong();
         return Math.max(
                 limitedMillis,
                 context.services().context().environment().getWallTime().toEpochMilli() - ageMillis);
