@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import islice
 from pathlib import Path
@@ -34,6 +34,22 @@ def _convert_count(count: float) -> float | None:
         return None
 
 
+def _convert_value(value: float) -> float | None:
+    try:
+        return float(value) if math.isfinite(value) else None
+    except (TypeError, ValueError, OverflowError):
+        return None
+
+
+def _iterate_values(series: Any) -> Iterator[float]:
+    """A single number is a series of one, as for the agent."""
+    try:
+        values: Iterator[float] = iter(series)
+    except TypeError:
+        values = iter([series])
+    return values
+
+
 @dataclass(frozen=True)
 class HealthReport:
     """What happened during the interval that ends now.
@@ -55,10 +71,14 @@ class HealthReport:
         """Omit defaults, and replace the non-finite values that JSON lacks with null."""
         counts = islice(self.counters.items(), MAX_NUMBER_COUNT)
         counters = {name: _convert_count(count) for name, count in counts}
-        readings = ((name, value) for name, series in self.values.items() for value in series)
+        readings = (
+            (name, value)
+            for name, series in self.values.items()
+            for value in _iterate_values(series)
+        )
         values: dict[str, list[float | None]] = {}
         for name, value in islice(readings, MAX_NUMBER_COUNT - len(counters)):
-            values.setdefault(name, []).append(float(value) if math.isfinite(value) else None)
+            values.setdefault(name, []).append(_convert_value(value))
         fields: Message = {"counters": counters, "values": values}
         fields |= {
             name: _convert_count(count)

@@ -321,6 +321,12 @@ class ModelRunnerTest(unittest.TestCase):
             message = HealthReport(1, True, counters=counters).create_message()
             self.assertEqual(message["counters"], {"drop_count": None, "jam_count": 2})
 
+    def test_value_that_is_no_series_of_numbers_keeps_the_rest_of_the_report(self) -> None:
+        values: dict[str, Any] = {"force": [4.2, None, "low", 10**400], "time": 3, "mass": None}
+        message = HealthReport(1, True, values=values).create_message()
+        expected = {"force": [4.2, None, None, None], "time": [3], "mass": [None]}
+        self.assertEqual(message["values"], expected)
+
     def test_report_with_many_measurements_fits_in_a_line(self) -> None:
         report = HealthReport(1, True, takeover_count=1, values={"force": [1 / 3] * 4000})
         message = report.create_message()

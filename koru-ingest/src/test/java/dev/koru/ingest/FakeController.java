@@ -74,7 +74,9 @@ final class FakeController {
     }
 
     private void sendView(Connection<ControllerResponse> connection) {
-        connection.send(ControllerResponse.newBuilder().setViewUpdate(omitsRecentMoves ? view.clone().clearRecentMoves() : view).build());
+        connection.send(ControllerResponse.newBuilder()
+                .setViewUpdate(omitsRecentMoves ? view.clone().clearRecentMoves() : view)
+                .build());
     }
 
     private final class Subscriber implements ConnectionListener<ControllerRequest> {

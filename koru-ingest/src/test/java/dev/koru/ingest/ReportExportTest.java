@@ -11,9 +11,9 @@ import dev.koru.protocol.report.ReportCodec;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.RecentMoves;
 import dev.koru.protocol.wire.ReportQuery;
-import dev.koru.protocol.wire.ViewUpdate;
 import dev.koru.protocol.wire.StoredReport;
 import dev.koru.protocol.wire.StoredReportPage;
+import dev.koru.protocol.wire.ViewUpdate;
 import dev.koru.testkit.Simulation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -25,9 +25,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReportExportTest {
     @Test

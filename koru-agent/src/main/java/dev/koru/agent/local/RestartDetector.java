@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Detects that a hook has replaced the robot's program: one of the connections that reported before it has closed, and a new
+ * Detects that a hook has replaced the robot's program: a lasting connection that reported before it has closed, and a new
  * one keeps reporting. The first report of a new connection can also come from an exit handler of the old program, so it is
  * deferred until its model is known. Later reports of all connections are queued behind it. Confined to the agent's event loop.
  */
@@ -29,6 +29,10 @@ final class RestartDetector {
     private final Runnable onRestart;
     private final DeadlineTimer deferralTimer;
     private final Set<SocketClient> reporters = new HashSet<>();
+
+    /** The open connections that have sent several reports. */
+    private final Set<SocketClient> lastingReporters = new HashSet<>();
+
     private final Deque<DeferredReport> deferredReports = new ArrayDeque<>();
 
     /** The open connections that can belong to the new program. */
@@ -36,6 +40,8 @@ final class RestartDetector {
 
     /** The reporters at the start of the hook. Empty outside a detection. */
     private Set<SocketClient> previousReporters = Set.of();
+
+    private boolean previousProgramExited;
 
     /** {@code onRestart} runs between the submissions of the old program's reports and those of the new one's. */
     RestartDetector(EventLoop eventLoop, Runnable onRestart) {
@@ -54,15 +60,18 @@ final class RestartDetector {
             completeRestart(firstReportTimesMillis.keySet());
         }
         previousReporters = Set.of();
+        previousProgramExited = false;
         firstReportTimesMillis.clear();
         flushReports();
     }
 
     void submitReport(SocketClient client, Runnable submission) {
-        reporters.add(client);
+        if (!reporters.add(client)) {
+            lastingReporters.add(client);
+        }
         deferredReports.add(new DeferredReport(client, submission));
         long nowMillis = eventLoop.getTimeMillis();
-        boolean isNew = !previousReporters.contains(client) && !reporters.containsAll(previousReporters);
+        boolean isNew = previousProgramExited && !previousReporters.contains(client);
         if (isNew
                 && nowMillis - firstReportTimesMillis.computeIfAbsent(client, key -> nowMillis)
                         >= MIN_REPORTING_MILLIS) {
@@ -77,6 +86,7 @@ final class RestartDetector {
 
     void recordClose(SocketClient client) {
         reporters.remove(client);
+        previousProgramExited |= lastingReporters.remove(client) && previousReporters.contains(client);
         firstReportTimesMillis.remove(client);
         while (deferredReports.stream().anyMatch(report -> report.client().equals(client))) {
             deferredReports.remove().submission().run();

@@ -268,8 +268,8 @@ class HookSwitchTest implements ControlProcess.Listener {
 
         eventLoop.pauseClock(1000);
         ReportSocket.sendReport(restarted);
-        assertThat(events).contains("started " + digest + " after report 5").doesNotContain("running " + digest);
-        assertThat(callOnLoop(reportSocket::getReportCount)).isEqualTo(8);
+        assertThat(events).contains("started " + digest + " after report 6").doesNotContain("running " + digest);
+        assertThat(callOnLoop(reportSocket::getReportCount)).isEqualTo(9);
     }
 
     @ParameterizedTest
@@ -283,12 +283,12 @@ class HookSwitchTest implements ControlProcess.Listener {
         ReportSocket.sendReport(exitHandler);
         if (waitsForConfirmation) {
             eventLoop.pauseClock(2500);
-            waitUntil(() -> callOnLoop(reportSocket::getReportCount) == 3);
+            waitUntil(() -> callOnLoop(reportSocket::getReportCount) == 4);
         } else {
             ReportSocket.closeConnection(exitHandler);
         }
 
-        assertThat(callOnLoop(reportSocket::getReportCount)).isEqualTo(3);
+        assertThat(callOnLoop(reportSocket::getReportCount)).isEqualTo(4);
         assertThat(events).noneMatch(event -> event.startsWith("started"));
     }
 
@@ -303,8 +303,8 @@ class HookSwitchTest implements ControlProcess.Listener {
         Files.createFile(directory.resolve("release"));
         waitForModel("new");
 
-        assertThat(events).containsSubsequence("started new after report 2", "running new");
-        assertThat(callOnLoop(reportSocket::getReportCount)).isEqualTo(3);
+        assertThat(events).containsSubsequence("started new after report 3", "running new");
+        assertThat(callOnLoop(reportSocket::getReportCount)).isEqualTo(4);
     }
 
     @ParameterizedTest
@@ -318,7 +318,7 @@ class HookSwitchTest implements ControlProcess.Listener {
         if (reportCount == 2) {
             eventLoop.pauseClock(1000);
             ReportSocket.sendReport(restarted);
-            assertThat(events).contains("started new after report 1");
+            assertThat(events).contains("started new after report 2");
         }
         events.clear();
         eventLoop.resumeClock();
@@ -326,7 +326,22 @@ class HookSwitchTest implements ControlProcess.Listener {
         Files.createFile(directory.resolve("release"));
         waitUntil(() -> events.contains("running good"));
 
-        assertThat(callOnLoop(reportSocket::getReportCount)).isEqualTo(1 + reportCount);
+        assertThat(callOnLoop(reportSocket::getReportCount)).isEqualTo(2 + reportCount);
+        assertThat(events).noneMatch(event -> event.startsWith("started"));
+    }
+
+    @Test
+    void reporterWithOneConnectionForEachReportShowsNoRestart() throws Exception {
+        ReportSocket.closeConnection(startReporter());
+        SocketChannel lingering = reportSocket.connectAndReport();
+        startSlowSwitch("new", "touch started; await release; switch");
+        ReportSocket.closeConnection(lingering);
+        reportSocket.connectAndReport();
+        assertThat(callOnLoop(reportSocket::getReportCount)).isEqualTo(4);
+
+        Files.createFile(directory.resolve("release"));
+        waitForModel("new");
+
         assertThat(events).noneMatch(event -> event.startsWith("started"));
     }
 
@@ -360,7 +375,7 @@ class HookSwitchTest implements ControlProcess.Listener {
     void reportsOfALastingConnectionChangeTheirModelDuringTheHook() throws Exception {
         reportDuringHook("switch; touch started; await release");
 
-        assertAll(() -> assertThat(events).contains("started new after report 1"));
+        assertAll(() -> assertThat(events).contains("started new after report 2"));
     }
 
     @Test
@@ -378,7 +393,7 @@ class HookSwitchTest implements ControlProcess.Listener {
         ReportSocket.sendReport(reporter);
 
         assertThat(readFile("running")).isEqualTo("good");
-        assertAll(() -> assertThat(events).containsAnyOf("started good after report 1", "running good"));
+        assertAll(() -> assertThat(events).containsAnyOf("started good after report 2", "running good"));
     }
 
     private void reportDuringHook(String hook) throws Exception {
@@ -391,19 +406,19 @@ class HookSwitchTest implements ControlProcess.Listener {
     private SocketChannel startReporter() throws Exception {
         runModel("good");
         reportSocket = new ReportSocket(directory, environment, eventLoop, control);
-        return reportSocket.connectAndReport();
+        SocketChannel reporter = reportSocket.connectAndReport();
+        ReportSocket.sendReport(reporter);
+        return reporter;
     }
 
     /** Pauses the clock once {@code hook} has created the file {@code started}. The model {@code new} has a grant, and others are reverts. */
     private void startSlowSwitch(String digest, String hook) throws Exception {
         writeHook("activate", "[[ $model != " + digest + " ]] || { " + hook + "; exit; }; switch");
-        waitUntil(() -> {
-            runOnLoop(() -> applyAssignment(
-                    digest.equals("new")
-                            ? createPermit("good", 2000, 600_000)
-                            : new ModelAssignment(digest, null, null, null)));
-            return Files.exists(directory.resolve("started"));
-        });
+        runOnLoop(() -> applyAssignment(
+                digest.equals("new")
+                        ? createPermit("good", 2000, 600_000)
+                        : new ModelAssignment(digest, null, null, null)));
+        waitForFile("started");
         eventLoop.pauseClock(0);
         events.clear();
     }

@@ -69,11 +69,11 @@ class MoveHistoryTest {
         fixture.setState(state.build());
         fixture.applyCommand(command -> command.setStageFragment(InventoryFragment.newBuilder()
                 .setChange(FleetChange.newBuilder().addMovedRobotIds(robotId).addMovedCohortIds(cohortId))));
-        fixture.applyCommand(command -> command.setOrigin(
-                        command.getOrigin().toBuilder().setEpochMillis(epochMillis))
-                .setOperation(Commands.createOperation("fleet.import", "fleet", ""))
-                .setCommitImport(CommitImport.newBuilder()
-                        .setFragmentCount(1)
-                        .setExpectedRevision(state.getInventory().getRevision())));
+        fixture.applyCommand(
+                command -> command.setOrigin(command.getOrigin().toBuilder().setEpochMillis(epochMillis))
+                        .setOperation(Commands.createOperation("fleet.import", "fleet", ""))
+                        .setCommitImport(CommitImport.newBuilder()
+                                .setFragmentCount(1)
+                                .setExpectedRevision(state.getInventory().getRevision())));
     }
 }
