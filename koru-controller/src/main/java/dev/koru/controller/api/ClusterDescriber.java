@@ -1,5 +1,7 @@
 package dev.koru.controller.api;
 
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.cluster.NodeContext;
 import dev.koru.cluster.SitePartitions;
@@ -26,6 +28,7 @@ import java.util.stream.IntStream;
 /**
  * Builds the cluster status, with a warning for each condition that needs an operator.
  *
+ * @param unassignedReplicas what nodes keep of the leaderless partitions that are not assigned to them
  * @param leaderReports indexed by partition id; empty for a partition whose leader did not answer
  */
 record ClusterDescriber(
@@ -33,6 +36,7 @@ record ClusterDescriber(
         Topology topology,
         LocalObservation local,
         List<NodeReplicas> nodes,
+        List<NodeReplicas> unassignedReplicas,
         List<Optional<PartitionStatus>> leaderReports) {
     ClusterStatus describeCluster(ModelCopies.MissingCopies missingCopies) {
         List<String> warnings = new ArrayList<>();
@@ -304,11 +308,14 @@ record ClusterDescriber(
     private void addRecoveryWarning(int partitionId, List<String> warnings) {
         long recoveredGeneration =
                 SitePartitions.getPartition(topology, partitionId).getRecoveredGeneration();
-        long logGeneration = nodes.stream()
+        // On a tie, as among replicas of releases that report no last entry, the first is an assigned one.
+        ReplicaStatus survivor = Stream.concat(nodes.stream(), unassignedReplicas.stream())
                 .map(node -> node.partitions().getOrDefault(partitionId, ReplicaStatus.getDefaultInstance()))
-                .mapToLong(ReplicaStatus::getGeneration)
-                .max()
-                .orElse(0);
+                .reduce(BinaryOperator.maxBy(Comparator.comparingLong(ReplicaStatus::getGeneration)
+                        .thenComparingLong(ReplicaStatus::getLastTerm)
+                        .thenComparingLong(ReplicaStatus::getLastIndex)))
+                .orElse(ReplicaStatus.getDefaultInstance());
+        long logGeneration = survivor.getGeneration();
         long presentCount = nodes.stream()
                 .filter(node -> node.partitions().containsKey(partitionId)
                         && node.partitions().get(partitionId).getGeneration() > 0)
@@ -320,16 +327,21 @@ record ClusterDescriber(
                         && !replica.getLoading()
                         && replica.getHaltReason().isEmpty())
                 .count();
-        if (presentCount > 0
+        if (logGeneration > 0
                 && logGeneration >= recoveredGeneration
                 && 2 * presentCount <= topology.getPartitions(partitionId).getNodeNamesCount()) {
             warnings.add(
                     ("Most replicas of partition %1$d are down or empty. Start their nodes. If their data is lost for good,"
-                                    + " stop the survivor and run on it: koru cluster recover --partitions %1$d")
-                            .formatted(partitionId));
-        } else if (emptyCount == topology.getPartitions(partitionId).getNodeNamesCount()) {
+                                    + " stop the survivor %2$s and run on it: koru cluster recover --partitions %1$d")
+                            .formatted(partitionId, survivor.getNodeName()));
+        } else if (emptyCount == topology.getPartitions(partitionId).getNodeNamesCount()
+                && logGeneration == 0
+                && unassignedReplicas.stream()
+                        .noneMatch(node -> node.partitions()
+                                .getOrDefault(partitionId, ReplicaStatus.getDefaultInstance())
+                                .getLoading())) {
             warnings.add(
-                    ("All replicas of partition %1$d are empty. If a removed node still has its data, start that node. If the data is lost"
+                    ("All replicas of partition %1$d are empty. If a stopped or removed node still has its data, start that node. If the data is lost"
                                     + " for good, stop one of the partition's nodes and run on it: koru cluster recover --partitions %1$d")
                             .formatted(partitionId));
         } else if (logGeneration > 0 && logGeneration < recoveredGeneration) {

@@ -1,5 +1,6 @@
 package dev.koru.controller.api;
 
+import dev.koru.controller.peer.UnassignedReplicas;
 import com.google.protobuf.ByteString;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
@@ -95,8 +96,17 @@ public final class ClusterService implements ClusterApi {
                 listNodeNames(cluster, replica -> !replica.getModelsVerified())));
         return CompletableFuture.allOf(leaders, missingCopies)
                 .thenCompose(finished -> requests.callOnReplica(observer))
-                .thenApply(local -> new ClusterDescriber(nodeContext, topology, local, replicas.join(), leaders.join())
-                        .describeCluster(missingCopies.join()));
+                .thenCompose(local -> UnassignedReplicas.queryNodes(
+                                nodes,
+                                nodeContext.directory(),
+                                topology,
+                                local.heartbeats().keySet(),
+                                PartitionCaller.listPartitionIds(topology).stream()
+                                        .filter(id -> leaders.join().get(id).isEmpty())
+                                        .toList())
+                        .thenApply(unassigned -> new ClusterDescriber(
+                                        nodeContext, topology, local, replicas.join(), unassigned, leaders.join())
+                                .describeCluster(missingCopies.join())));
     }
 
     /** Lists the nodes whose controller has answered with a status that matches {@code filter}. */

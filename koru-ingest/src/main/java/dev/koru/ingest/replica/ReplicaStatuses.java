@@ -102,6 +102,8 @@ final class ReplicaStatuses {
                 .setLoading(status.isLoading())
                 .addAllAwaitedNodeNames(status.awaitedNodes())
                 .setGeneration(status.generation())
+                .setLastTerm(status.lastTerm())
+                .setLastIndex(status.lastIndex())
                 .addAllMemberNames(status.members().stream()
                         .map(LogStatus.Member::nodeName)
                         .toList())

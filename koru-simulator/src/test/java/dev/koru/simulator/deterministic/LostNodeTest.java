@@ -1,5 +1,7 @@
 package dev.koru.simulator.deterministic;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.access.Role;
@@ -136,6 +138,34 @@ class LostNodeTest {
 
         assertThat(client.call(api -> api.cluster().getStatus()).warnings())
                 .anyMatch(warning -> warning.endsWith("koru cluster recover --partitions 0"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void statusNamesTheSurvivorOfAPartitionThatIsNoLongerAssignedToIt(boolean isRemoved) throws IOException {
+        List<String> names = readStatus().partitions().get(0).replicas();
+        String survivor = names.get(0);
+        byte[] backup = client.call(api -> api.cluster().createBackup());
+        ControllerState.Builder state = StateCodec.readState(new ByteArrayInputStream(backup)).toBuilder();
+        state.getTopologyBuilder().getPartitionsBuilder(0).clearNodeNames().addAllNodeNames(names.subList(1, 3));
+        for (VirtualNode node : controllers) {
+            node.getMachine().losePower();
+            if (!node.getName().equals(survivor)) {
+                node.getMachine().getDisk().getRoot().delete("ingest");
+            }
+        }
+        restoreBackup(StateCodec.encodeState(state.build()), 0, false);
+        if (isRemoved) {
+            client.mutate((api, context) -> api.cluster().removeNode(context, survivor));
+            runSeconds(20);
+        }
+
+        assertThat(readStatus().partitions().get(0).replicas()).doesNotContain(survivor);
+        assertThat(readStatus().warnings())
+                .filteredOn(warning -> warning.endsWith("koru cluster recover --partitions 0"))
+                .singleElement()
+                .asString()
+                .contains("stop the survivor " + survivor + " ");
     }
 
     @Test
