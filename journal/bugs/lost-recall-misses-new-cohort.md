@@ -8,8 +8,7 @@ A robot of that cohort, which had been offline, reconnected and kept the model.
 **Cause.** A cohort that copies no other started with the recalls of registered models only. A view's recall also missed the cohorts that the view lacked.
 
 **Fix.** Such a recall revokes the model in every present and later cohort. The rise to feature level 6 repairs the cohorts that lack it.
-A returned rollback of a whole lost rollout had the same gap. A new cohort now starts with its revocation too, as if the import had come first.
 
-**Test.** `RecoveryControlTest.returnedRecallOfAnUnregisteredModelCoversACohortThatCopiesNoOther`, `ClearedHistoriesTest.returnedRollbackOfALostRolloutCoversALaterCohortThatCopiesNoOther`.
+**Test.** `RecoveryControlTest.returnedRecallOfAnUnregisteredModelCoversACohortThatCopiesNoOther`.
 
-**Cost.** Log rules of feature level 6. Until that rollout is retried, a new robot that has only its model installed stops until its cohort has another.
+**Cost.** A log rule of feature level 6.

@@ -225,14 +225,37 @@ final class CohortInheritance {
                 .orElse(!unrevoked.isEmpty());
     }
 
-    /** Lists the models that every cohort has revoked in a rollout that the backup lacks. That may have had any erased cohort too. */
+    /**
+     * Lists the models that every cohort has revoked or got from another decision, although the state has no rollback of them. The
+     * rollout that a restore has lost may have had any erased cohort too.
+     */
     private List<String> listLostRollbacks() {
-        return Cohorts.findOccupied(previous).stream()
-                .limit(1)
-                .mapToObj(cohortId -> Lineages.getLineage(lineages, cohortId))
-                .flatMap(lineage -> lineage.getRevokedDigestsList().stream())
-                .filter(digest -> Rollouts.findLatest(state, digest).isEmpty() && !mayRunElsewhere(digest))
+        List<Lineage> occupied = Cohorts.findOccupied(previous).stream()
+                .map(lineages::getCohortLineageIndexes)
+                .distinct()
+                .mapToObj(index -> ClearedHistories.getLastKnownLineage(lineages.getLineages(index)))
                 .toList();
+        return occupied.stream()
+                .flatMap(lineage -> lineage.getRevokedDigestsList().stream())
+                .distinct()
+                .filter(this::lacksRollback)
+                .filter(digest -> occupied.stream()
+                        .allMatch(lineage -> lineage.getRevokedDigestsList().contains(digest)
+                                || Lineages.hasModel(lineage, digest)))
+                .toList();
+    }
+
+    /** A baseline without a rollout does not count, because new robots can have it as their only model. */
+    private boolean lacksRollback(String digest) {
+        List<RolloutRecord> rollouts = state.getRolloutsList().stream()
+                .filter(rollout -> Rollouts.hasModel(rollout, digest))
+                .toList();
+        return rollouts.isEmpty()
+                ? Models.findIndex(state, digest).stream()
+                        .noneMatch(index -> state.getModels(index).getBaseline())
+                : rollouts.stream()
+                        .allMatch(rollout -> rollout.getState() == RolloutRecord.State.PROMOTED
+                                && rollout.getRolledBackCohortIdsCount() == 0);
     }
 
     /** A cohort for whose hardware the known-good release has no files keeps its installed model. */

@@ -243,6 +243,37 @@ class ClearedHistoriesTest {
     }
 
     @Test
+    void returnedRollbackOfALostExtensionCoversALaterCohortThatCopiesNoOther() {
+        fixture.startRollout("first", "v2", false, List.of(List.of(6, 7)));
+        fixture.advanceRollout("first");
+        ControllerState backup = fixture.getState();
+        fixture.promoteModel("extension", "v2");
+        RevertOrder order = createOrder("extension");
+        restoreBackup(backup);
+        saveOrder(order);
+
+        fixture.addSite("c", "weld");
+
+        assertThat(fixture.getDesiredState(8).getRevokedDigestsList()).containsExactly("v2");
+    }
+
+    @Test
+    void returnedRollbackOfALostDowngradeStopsNoNewRobotThatHasTheFirstBaseline() {
+        fixture.startRollout("second", "v2", false, List.of(List.of(0, 1, 2, 3, 4, 5, 6, 7)));
+        fixture.advanceRollout("second");
+        ControllerState backup = fixture.getState();
+        fixture.startRollout("downgrade", "v1", false);
+        RevertOrder order = createOrder("downgrade");
+        restoreBackup(backup);
+        saveOrder(order);
+        assertThat(fixture.getDesiredState(7).getRevokedDigestsList()).containsExactly("v1");
+
+        fixture.addSite("c", "weld");
+
+        assertThat(fixture.getDesiredState(8).getRevokedDigestsList()).isEmpty();
+    }
+
+    @Test
     void baselineResumesNoRolledBackPromotionAsTheLastFallback() {
         fixture.promoteModel("second", "v2");
         fixture.promoteModel("third", "v3");
