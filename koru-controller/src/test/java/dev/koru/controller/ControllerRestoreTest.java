@@ -742,6 +742,25 @@ class ControllerRestoreTest {
         assertThat(isRunning(controlId, "v2")).isTrue();
     }
 
+    @Test
+    void haltedControllerIssuesAnOrderOnlyWhileTheRestoredOneIsDown() throws IOException {
+        restoreBackup("c1", createBackup());
+        ControllerCluster.NAMES.forEach(cluster::startController);
+        cluster.runSeconds(20);
+        Runnable recall = () -> cluster.await(cluster.getApi("c2")
+                .models()
+                .recallModel(cluster.createContext(), "v2", new RecallRequest(null, true)));
+
+        assertFails(ErrorCode.NO_MAJORITY, "precedes a restore", recall::run);
+        cluster.runSeconds(2);
+        assertThat(cluster.getEdge().getReceivedOrders()).isEmpty();
+
+        cluster.getMachine("c1").kill();
+        cluster.runSeconds(5);
+        assertFails(ErrorCode.OUTCOME_UNKNOWN, "keeps sending it", recall::run);
+        assertThat(cluster.getEdge().getReceivedOrders()).isNotEmpty();
+    }
+
     private void setBaseline(String model) {
         cluster.mutate(
                 (api, context) -> api.models().setBaseline(context, model, BaselineRequest.of(Selector.ALL, false)));

@@ -1,7 +1,5 @@
 package dev.koru.controller.api;
 
-import java.util.function.BinaryOperator;
-import java.util.stream.Stream;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.cluster.NodeContext;
 import dev.koru.cluster.SitePartitions;
@@ -23,7 +21,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Builds the cluster status, with a warning for each condition that needs an operator.

@@ -1,6 +1,5 @@
 package dev.koru.controller.api;
 
-import dev.koru.controller.peer.UnassignedReplicas;
 import com.google.protobuf.ByteString;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
@@ -20,6 +19,7 @@ import dev.koru.controller.peer.Futures;
 import dev.koru.controller.peer.NodeCaller;
 import dev.koru.controller.peer.NodeReplicas;
 import dev.koru.controller.peer.PartitionCaller;
+import dev.koru.controller.peer.UnassignedReplicas;
 import dev.koru.controller.proto.ChangeNodes;
 import dev.koru.controller.proto.ChangeSettings;
 import dev.koru.controller.proto.Command;

@@ -19,6 +19,12 @@ record RevertRequest(Replica replica, Command command) {
 
     /** Returns a state that has saved the command. Once an order is sent, no failure is a refusal. */
     CompletableFuture<ControllerState> execute() {
+        if (replica.hasRunningSuccessor()) {
+            // The discarded log can have other rollouts, models and tokens under the same names.
+            throw new ApiException(
+                    ErrorCode.NO_MAJORITY,
+                    "this controller's log precedes a restore or recovery; send the request to another controller, or run 'koru node rejoin'");
+        }
         try {
 
             return replica.getReverter()

@@ -1,11 +1,11 @@
 package dev.koru.controller.peer;
 
-import java.util.Set;
 import dev.koru.cluster.NodeDirectory;
 import dev.koru.protocol.wire.Topology;
+import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.List;
 
 /** Finds the replicas that nodes keep after a change of the topology. One of them can be a partition's only survivor. */
 public final class UnassignedReplicas {

@@ -47,6 +47,9 @@ public final class Replica {
     /** How long a heartbeat from a later generation blocks mutations. */
     private static final long LATER_GENERATION_TIMEOUT_MILLIS = 3000;
 
+    /** Four heartbeats. */
+    private static final long LATER_LEADER_TIMEOUT_MILLIS = 1000;
+
     private final NodeContext context;
     private final EventLoop eventLoop;
     private final DecisionStateMachine stateMachine = new DecisionStateMachine(new Events());
@@ -58,6 +61,7 @@ public final class Replica {
     private Consumer<ControllerState> storedStateListener = state -> {};
     private Stamp newestViewStamp = Stamp.getDefaultInstance();
     private boolean storedStateOffered;
+    private long laterLeaderEndMillis = Long.MIN_VALUE;
     private @Nullable ReplicatedLog<Optional<ApiException>> openLog;
     private Stamp publishedStamp = Stamp.getDefaultInstance();
     private List<String> desiredNodeNames = List.of();
@@ -138,6 +142,16 @@ public final class Replica {
         if (Stamps.isOlder(getState().getStamp(), stamp) && !receivesLeaderlessCounts()) {
             leaderViewStamp = stamp;
         }
+        long generation = getLogStatus().generation();
+        if (generation > 0 && stamp.getGeneration() > generation) {
+            laterLeaderEndMillis = eventLoop.getTimeMillis() + LATER_LEADER_TIMEOUT_MILLIS;
+        }
+    }
+
+    /** Returns whether this replica has no leader, while another node reaches one and follows a restore or recovery that the log lacks. */
+    public boolean hasRunningSuccessor() {
+        return eventLoop.getTimeMillis() < laterLeaderEndMillis
+                && getLogStatus().leaderName().isEmpty();
     }
 
     /** Records that the view at {@code stamp} does not list this replica. No leader sends it its removal if it was cut off then. */

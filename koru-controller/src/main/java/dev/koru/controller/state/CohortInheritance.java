@@ -240,8 +240,8 @@ final class CohortInheritance {
                 .distinct()
                 .filter(this::lacksRollback)
                 .filter(digest -> occupied.stream()
-                        .allMatch(lineage -> lineage.getRevokedDigestsList().contains(digest)
-                                || Lineages.hasModel(lineage, digest)))
+                        .allMatch(lineage ->
+                                lineage.getRevokedDigestsList().contains(digest) || Lineages.hasModel(lineage, digest)))
                 .toList();
     }
 

@@ -37,6 +37,8 @@ public final class OrderControl {
         if (order.getGeneration() != 0 && predatesRestore(state, order)) {
             // The earlier generation may have saved the recall, with fallbacks that the restore has erased.
             command.setConfirmed(true);
+            // The request's names can have another meaning now, so its repetition must not count as saved.
+            command.getOriginBuilder().clearIdempotencyKey();
         }
         return command.setRevertOrder(order.toBuilder().clearCommand()).build();
     }

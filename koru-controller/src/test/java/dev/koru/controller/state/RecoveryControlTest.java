@@ -9,6 +9,7 @@ import dev.koru.api.ErrorCode;
 import dev.koru.controller.proto.ChangeAccess;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.Origin;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.TokenRecord;
@@ -216,6 +217,26 @@ class RecoveryControlTest {
         saveOrder(order);
 
         assertThat(fixture.formatDesiredModels()).startsWith(expectedModels);
+    }
+
+    @Test
+    void orderOfAnEarlierGenerationDoesNotAnswerItsRequest() {
+        ControllerState backup = fixture.getState();
+        fixture.startRollout("release", "v2", false);
+        Command request = Commands.createCommand(
+                        Origin.newBuilder().setActor("admin").setIdempotencyKey("key"))
+                .setOperation(Commands.createOperation("rollout.rollback", "release", ""))
+                .setRollBack(RollBack.newBuilder().setRollout("release"))
+                .build();
+        RevertOrder order =
+                OrderBuilder.createOrder(fixture.getState(), request).build();
+        fixture.setState(Generations.createRecoveredState(backup, Instant.EPOCH));
+
+        saveOrder(order);
+
+        assertThat(OrderControl.isSettled(fixture.getState(), order.getOrderId()))
+                .isTrue();
+        assertThat(AuditLog.containsRequest(fixture.getState(), request)).isFalse();
     }
 
     /** Returns the order of the rollback. */
