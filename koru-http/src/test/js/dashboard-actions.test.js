@@ -70,6 +70,28 @@ test("a rollback that omits cohorts says so", async () => {
   await page.getByText("1 cohort(s), such as site-0/r1/pick, keep the model").waitFor();
 });
 
+for (const [cause, stamp, isOffered] of [
+  ["a restore", { generation: 2, epoch: 1, index: 1 }, true],
+  ["an operator", { generation: 2, epoch: 2, index: 9 }, false],
+]) {
+  test(`a rollout that ${cause} has ended ${isOffered ? "offers a" : "offers no"} rollback`, async () => {
+    await openPage("picker");
+    const status = await cluster.runCommand("rollout", "status", "picker");
+    const [start] = await page.evaluate(async () => {
+      const { callApi } = await import("./api.js");
+      return (await callApi("decisions?rollout=picker")).items;
+    });
+    const decisions = [start, { ...start, sequence: start.sequence + 1, kind: "rollback", reason: "ended", stamp }];
+    await page.route("**/v1/rollouts", (route) =>
+      route.fulfill({ json: { items: [{ ...status, state: "rolled_back", stamp }] } }),
+    );
+    await page.route("**/v1/decisions?*", (route) => route.fulfill({ json: { items: decisions.splice(0) } }));
+    await page.reload();
+    await page.locator("#timeline").getByText("ended").waitFor();
+    assert.equal(await page.getByRole("button", { name: "Roll back" }).isVisible(), isOffered);
+  });
+}
+
 test("a slow pause does not close the dialog of a rollback", async () => {
   await openPage("picker");
   const release = await holdRequests("**/pause");

@@ -12,7 +12,7 @@ const ROLLBACK = {
   name: "rollback",
   effect:
     "Every robot of these cohorts returns to its previous model, also if the rollout advances first. This cannot be undone.",
-  isOffered: (rollout) => rollout.state !== "rolled_back" && rollout.state !== "cancelled",
+  isOffered: (rollout) => (rollout.state !== "rolled_back" && rollout.state !== "cancelled") || wasEndedByRestore(),
 };
 
 /** @type {Action[]} */
@@ -79,6 +79,14 @@ export function resetActions() {
 /** @param {Decision[]} decisions those of the displayed rollout, oldest first */
 export function setDecisions(decisions) {
   knownDecisions = decisions;
+  if (newestStatus) {
+    renderActions(newestStatus);
+  }
+}
+
+/** A restore saves its rollbacks at log index 1. They revoke nothing, and robots can have the lost promotion. */
+function wasEndedByRestore() {
+  return knownDecisions.filter(({ kind }) => kind === "rollback").at(-1)?.stamp.index === 1;
 }
 
 /**

@@ -13,16 +13,23 @@ import dev.koru.security.Identity;
 import dev.koru.security.OrderSignatures;
 import dev.koru.security.Signatures;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
 /** The operator's side of an emergency stop: finds the rollout through any gateway, and sends the signed order to all of them. */
 public record RolloutSuspender(Network network, EventLoop eventLoop, Identity operator) {
+    /** How long the other gateways may take once one knows the rollout. Its view can precede a restore. */
+    private static final Duration NEWER_VIEW_TIMEOUT = Duration.ofMillis(250);
+
     /**
      * The outcome of an emergency stop.
      *
@@ -40,33 +47,51 @@ public record RolloutSuspender(Network network, EventLoop eventLoop, Identity op
      */
     public CompletableFuture<Result> suspend(List<NodeAddress> gateways, String rollout, String reason) {
         CompletableFuture<SuspendResponse> match = new CompletableFuture<>();
-        sendToAll(
-                        gateways,
-                        SuspendRequest.getDefaultInstance(),
-                        response -> findRollout(response, rollout)
-                                .filter(found -> !found.getDigest().isEmpty())
-                                .ifPresent(found -> match.complete(response)))
-                .thenAccept(responses -> responses.values().stream()
-                        .filter(response -> findRollout(response, rollout).isPresent())
-                        .findFirst()
-                        .ifPresentOrElse(
-                                match::complete,
-                                () -> match.completeExceptionally(
-                                        responses.isEmpty()
-                                                ? new IOException("no gateway is reachable")
-                                                : new IllegalArgumentException(
-                                                        "no reachable gateway knows an active rollout named "
-                                                                + rollout))));
-        return match.thenCompose(status -> {
-            SuspendRequest request =
-                    createRequest(status, findRollout(status, rollout).orElseThrow(), reason);
-            List<NodeAddress> targets = status.getTopology().getNodesList().stream()
-                    .filter(Topology.Node::getGateway)
-                    .map(node -> new NodeAddress(node.getName(), node.getHost(), node.getBasePort()))
-                    .toList();
-            return sendToAll(targets, request, response -> {})
-                    .thenApply(responses -> createResult(rollout, targets, responses));
-        });
+        List<SuspendResponse> received = new CopyOnWriteArrayList<>();
+        Runnable selectMatch = () -> findNewestMatch(received, rollout).ifPresent(match::complete);
+        sendToAll(gateways, SuspendRequest.getDefaultInstance(), response -> {
+                    received.add(response);
+                    if (hasDigest(response, rollout)) {
+                        eventLoop.schedule(NEWER_VIEW_TIMEOUT, selectMatch);
+                    }
+                })
+                .thenAccept(responses -> {
+                    selectMatch.run();
+                    match.completeExceptionally(
+                            responses.isEmpty()
+                                    ? new IOException("no gateway is reachable")
+                                    : new IllegalArgumentException(
+                                            "no reachable gateway knows an active rollout named " + rollout));
+                });
+        return match.thenCompose(status -> sendOrder(status, rollout, reason));
+    }
+
+    /** Sends another order if a gateway answers with a later generation, in which the order's id and the rollout can differ. */
+    private CompletableFuture<Result> sendOrder(SuspendResponse status, String rollout, String reason) {
+        SuspendRequest request =
+                createRequest(status, findRollout(status, rollout).orElseThrow(), reason);
+        List<NodeAddress> targets = status.getTopology().getNodesList().stream()
+                .filter(Topology.Node::getGateway)
+                .map(node -> new NodeAddress(node.getName(), node.getHost(), node.getBasePort()))
+                .toList();
+        return sendToAll(targets, request, response -> {})
+                .thenCompose(responses -> findNewestMatch(responses.values(), rollout)
+                        .filter(newest -> newest.getGeneration() > status.getGeneration())
+                        .map(newest -> sendOrder(newest, rollout, reason))
+                        .orElseGet(() -> CompletableFuture.completedFuture(createResult(rollout, targets, responses))));
+    }
+
+    private static Optional<SuspendResponse> findNewestMatch(Collection<SuspendResponse> responses, String rollout) {
+        return responses.stream()
+                .filter(response -> findRollout(response, rollout).isPresent())
+                .max(Comparator.comparingLong(SuspendResponse::getGeneration)
+                        .thenComparing(response -> hasDigest(response, rollout)));
+    }
+
+    private static boolean hasDigest(SuspendResponse response, String rollout) {
+        return findRollout(response, rollout)
+                .filter(found -> !found.getDigest().isEmpty())
+                .isPresent();
     }
 
     /** A gateway of the first release names no digest, and reads only its own form of the order. */

@@ -93,7 +93,7 @@ record SuspendService(NodeContext context, ViewKeeper keeper, OrderRelay relay, 
                 .map(rollout -> SuspendResponse.Rollout.newBuilder()
                         .setRolloutId(rollout.getRolloutId())
                         .setName(rollout.getName())
-                        .setDigest(digestsByModelId.getOrDefault(rollout.getCandidateModelId(), ""))
+                        .setDigest(digestsByModelId.getOrDefault(rollout.getCandidateModelId(), rollout.getDigest()))
                         .build())
                 .filter(rollout -> !rollout.getDigest().isEmpty())
                 .toList();

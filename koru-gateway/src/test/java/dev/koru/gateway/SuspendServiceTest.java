@@ -19,6 +19,7 @@ import dev.koru.protocol.wire.SuspendRequest;
 import dev.koru.protocol.wire.SuspendResponse;
 import dev.koru.protocol.wire.ViewUpdate;
 import dev.koru.runtime.Environment;
+import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.security.ClusterAuthority;
 import dev.koru.security.OrderSignatures;
@@ -29,8 +30,11 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -206,6 +210,59 @@ class SuspendServiceTest {
                 .singleElement()
                 .matches(order -> order.getRolloutId() == 5
                         && Signatures.isAuthentic(order, GatewayFixture.AUTHORITY.getTrustRoots()));
+    }
+
+    /** Each generation has another rollout named v2, whose id is the generation. */
+    @ParameterizedTest
+    @CsvSource({"50, 2", "2000, 1 2"})
+    void commandSuspendsTheRolloutOfTheNewestGeneration(int delayMillis, String expectedGenerations) {
+        List<RevertOrder> orders = new ArrayList<>();
+        List<NodeAddress> gateways = List.of(
+                startScriptedGateway("outdated", 1, Duration.ZERO, order -> {}),
+                startScriptedGateway("gateway", 2, Duration.ofMillis(delayMillis), orders::add));
+        Environment operator = fixture.simulation.addMachine("operator").start();
+
+        fixture.simulation.awaitResult(
+                new RolloutSuspender(
+                                operator.getNetwork(),
+                                operator.createEventLoop("operator"),
+                                GatewayFixture.AUTHORITY.operator())
+                        .suspend(gateways, "v2", "collisions"),
+                Duration.ofSeconds(10));
+
+        assertThat(orders)
+                .extracting(RevertOrder::getOrderId)
+                .isEqualTo(Stream.of(expectedGenerations.split(" "))
+                        .map(Long::parseLong)
+                        .map(generation -> RevertOrders.createSuspension(
+                                        "cluster", GatewayFixture.CANDIDATE, generation, "collisions", generation)
+                                .getOrderId())
+                        .toList());
+    }
+
+    private NodeAddress startScriptedGateway(
+            String name, long generation, Duration delay, Consumer<RevertOrder> orderListener) {
+        SuspendResponse status = SuspendResponse.newBuilder()
+                .addRollouts(SuspendResponse.Rollout.newBuilder()
+                        .setRolloutId(generation)
+                        .setName("v2")
+                        .setDigest(GatewayFixture.CANDIDATE))
+                .setClusterId("cluster")
+                .setTopology(GatewayFixture.TOPOLOGY)
+                .setGeneration(generation)
+                .build();
+        Environment gateway =
+                (name.equals("gateway") ? fixture.gatewayMachine : fixture.simulation.addMachine(name)).start();
+        EventLoop eventLoop = gateway.createEventLoop(name);
+        gateway.getNetwork()
+                .listen(
+                        Services.SUSPEND,
+                        List.of(eventLoop),
+                        connection -> GatewayFixture.createListener(request -> {
+                            request.getOrdersList().forEach(orderListener);
+                            eventLoop.schedule(delay, () -> connection.send(status));
+                        }));
+        return new NodeAddress(name, name, 0);
     }
 
     static List<DesiredState> listStatesOfALaterRollout() {

@@ -87,13 +87,15 @@ final class RolloutMetrics {
         rollouts.ifPresent(statuses -> {
             Set<String> unreadDigests = addRollouts(statuses, showsNames ? RolloutStatus::name : RolloutStatus::id);
             readValue(models)
-                    .map(infos -> infos.stream().filter(ModelInfo::recalled).toList())
-                    .filter(recalled -> recalled.stream()
+                    .filter(infos -> infos.stream()
+                            .filter(ModelInfo::recalled)
                             .allMatch(model -> model.baseline() || !unreadDigests.contains(model.digest())))
-                    .flatMap(recalled -> readValue(sites)
-                            .map(counts -> recalled.stream()
-                                    .mapToInt(model -> countRecalledRobots(model, statuses, counts))
-                                    .sum()))
+                    .flatMap(infos -> readValue(sites)
+                            .map(counts -> countUnregisteredRecalledRobots(infos, counts)
+                                    + infos.stream()
+                                            .filter(ModelInfo::recalled)
+                                            .mapToInt(model -> countRecalledRobots(model, statuses, counts))
+                                            .sum()))
                     .ifPresent(count -> addValue("koru.recall.unreverted.robots", Tags.empty(), count));
         });
         List<RobotCounts> counts = readValue(sites).orElse(List.of());
@@ -184,6 +186,16 @@ final class RolloutMetrics {
             reportedCount -= rollback.map(DormantRollback::unlistedCount).orElse(0);
         }
         return Math.max(0, reportedCount - expiredRobotIds.size());
+    }
+
+    /** Counts the robots on recalled models whose registration a restore has lost. No other unregistered model has a digest. */
+    private static int countUnregisteredRecalledRobots(List<ModelInfo> models, List<RobotCounts> sites) {
+        Set<String> registeredDigests = models.stream().map(ModelInfo::digest).collect(Collectors.toSet());
+        return sites.stream()
+                .flatMap(site -> site.models().stream())
+                .filter(count -> count.digest() != null && !registeredDigests.contains(count.digest()))
+                .mapToInt(RobotCounts.ModelCount::robotCount)
+                .sum();
     }
 
     private void addActiveRollout(RolloutStatus rollout, Tags tags) {

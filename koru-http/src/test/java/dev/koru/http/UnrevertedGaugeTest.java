@@ -86,6 +86,14 @@ class UnrevertedGaugeTest {
     }
 
     @Test
+    void countsRobotsOnARecalledModelWhoseRegistrationARestoreHasLost() {
+        List<ModelCount> counts = List.of(new ModelCount("lost", "e", 5), new ModelCount("unregistered", null, 2));
+        sites.add(new RobotCounts("bonn", null, null, null, 7, 2, 5, 0, 0, counts));
+
+        assertThat(metrics.scrapeMetrics(false)).contains("\nkoru_recall_unreverted_robots 5.0\n");
+    }
+
+    @Test
     void countsRobotsThatKeepARecalledModelAfterAllOfItsRolloutsAreConfirmed() {
         countsById.clear();
         addRecalledModelOnFiveRobots();

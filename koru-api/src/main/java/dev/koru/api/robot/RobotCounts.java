@@ -27,6 +27,7 @@ public record RobotCounts(
      * The robots on one model.
      *
      * @param model the name, or the first 16 hex digits of the digest of a model that is not registered
+     * @param digest absent for a model that is neither registered nor recalled
      */
     public record ModelCount(String model, @Nullable String digest, int robotCount) {}
 }

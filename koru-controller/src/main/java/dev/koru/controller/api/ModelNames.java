@@ -11,11 +11,15 @@ import org.jspecify.annotations.Nullable;
 /** Names the models that robots report by id. */
 final class ModelNames {
     private final Map<Long, ModelManifest> manifests = new HashMap<>();
+    private final Map<Long, String> recalledDigests = new HashMap<>();
 
     ModelNames(ControllerState state) {
         state.getModelsList()
                 .forEach(model ->
                         manifests.put(ModelDigests.toModelId(model.getManifest().getDigest()), model.getManifest()));
+        state.getRevocations()
+                .getRecalledDigestsList()
+                .forEach(digest -> recalledDigests.put(ModelDigests.toModelId(digest), digest));
     }
 
     /** A model that is not registered is named by its id. */
@@ -27,9 +31,10 @@ final class ModelNames {
         return modelId == 0 ? "(none or built-in)" : HexFormat.of().toHexDigits(modelId);
     }
 
+    /** Of the models that are not registered, only those whose recall has outlasted a restore have a known digest. */
     @Nullable
     String findDigest(long modelId) {
         ModelManifest manifest = manifests.get(modelId);
-        return manifest == null ? null : manifest.getDigest();
+        return manifest == null ? recalledDigests.get(modelId) : manifest.getDigest();
     }
 }

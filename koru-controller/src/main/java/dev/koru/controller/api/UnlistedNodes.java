@@ -16,6 +16,12 @@ record UnlistedNodes(Topology topology, List<Topology.Node> nodes) {
     private static final Set<String> REMOVAL_ACTIONS = Set.of("node.remove", "node.replace");
 
     static UnlistedNodes findNodes(Topology topology, LocalObservation local) {
+        if (local.heartbeats().values().stream()
+                .anyMatch(heartbeat -> heartbeat.getViewStamp().getGeneration()
+                        > local.state().getStamp().getGeneration())) {
+            // Only the later generation's state shows which nodes it has removed or rebuilt.
+            return new UnlistedNodes(topology, List.of());
+        }
         return new UnlistedNodes(
                 topology,
                 local.heartbeats().values().stream()

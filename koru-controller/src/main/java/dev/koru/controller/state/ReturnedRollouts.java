@@ -65,7 +65,10 @@ public final class ReturnedRollouts {
     }
 
     private static MonitoredRollout.Builder createEntry(RolloutSummary summary) {
-        return MonitoredRollout.newBuilder().setRolloutId(summary.getId()).setSummary(summary.toByteString());
+        return MonitoredRollout.newBuilder()
+                .setRolloutId(summary.getId())
+                .setDigest(summary.getDigest())
+                .setSummary(summary.toByteString());
     }
 
     private static RolloutSummary parseSummary(MonitoredRollout rollout) {

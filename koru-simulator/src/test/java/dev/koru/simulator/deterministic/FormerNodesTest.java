@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.api.ControllerApi;
+import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.fleet.InventoryImport;
@@ -67,6 +68,19 @@ class FormerNodesTest {
         assertThat(fleet.robots()).noneMatch(robot -> robot.isRunning(model.getDigest()));
         assertThat(callRebuiltNode(api -> api.cluster().getStatus()).warnings())
                 .noneMatch(warning -> warning.contains("koru node add"));
+    }
+
+    @Test
+    void formerControllerAdvisesNoAdditionOfAFormerNode() {
+        recallModel();
+
+        CompletableFuture<ClusterStatus> status = fleet.cluster()
+                .listControllers()
+                .get(0)
+                .callApi(api -> api.cluster().getStatus());
+
+        assertThat(simulation.awaitResult(status, Duration.ofSeconds(10)).warnings())
+                .noneMatch(warning -> warning.contains("does not list it"));
     }
 
     @Test

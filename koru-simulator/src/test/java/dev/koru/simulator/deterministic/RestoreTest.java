@@ -22,11 +22,14 @@ import dev.koru.api.report.ReportTotals;
 import dev.koru.api.report.SplitRequest;
 import dev.koru.api.report.StoredReport;
 import dev.koru.api.report.TotalsQuery;
+import dev.koru.api.robot.RobotCounts;
+import dev.koru.api.robot.RobotCountsQuery;
 import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.rollout.RetryRequest;
 import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutProgress;
 import dev.koru.api.rollout.RolloutStatus;
+import dev.koru.cluster.RolloutSuspender;
 import dev.koru.controller.Controller;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Generations;
@@ -35,6 +38,7 @@ import dev.koru.ingest.IngestNode;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Disk;
+import dev.koru.runtime.Environment;
 import dev.koru.security.Signatures;
 import dev.koru.testkit.Simulation;
 import java.io.ByteArrayInputStream;
@@ -215,6 +219,52 @@ class RestoreTest {
         assertThat(fleet.robots()).allMatch(robot -> robot.isRunning(VirtualModel.INSTALLED.getDigest()));
         assertThat(client.call(api -> api.rollouts().getProgress(name)).revertConfirmed())
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void watchedRolloutCanBeSuspendedBeforeTheBaseline(boolean controllersRun) throws IOException {
+        VirtualModel model = promoteModel();
+        restoreOnControllers(createBackup());
+        assertThat(fleet.robots()).allMatch(robot -> robot.isRunning(model.getDigest()));
+        if (!controllersRun) {
+            for (VirtualNode node : fleet.cluster().listControllers()) {
+                node.getMachine().kill();
+                Runnable unused = node.hold();
+            }
+        }
+        Environment environment = simulation.addMachine("suspender").start();
+
+        simulation.awaitResult(
+                new RolloutSuspender(
+                                environment.getNetwork(),
+                                environment.createEventLoop("suspender"),
+                                SharedCredentials.AUTHORITY.operator())
+                        .suspend(fleet.cluster().listGatewayAddresses(), model.getName(), "collisions"),
+                Duration.ofSeconds(10));
+        runSeconds(30);
+
+        assertThat(fleet.robots()).allMatch(robot -> robot.isRunning(VirtualModel.INSTALLED.getDigest()));
+    }
+
+    @Test
+    void robotCountsHaveTheDigestOfARecalledModelThatTheBackupLacks() throws IOException {
+        byte[] backup = createBackup();
+        VirtualModel model = promoteModel();
+        VirtualRobot offline = fleet.robots().get(0);
+        offline.getRobot().setLinkUp(false);
+        client.mutate(
+                (api, context) -> api.models().recallModel(context, model.getName(), new RecallRequest(null, false)));
+        runSeconds(15);
+
+        restoreBackup(backup, false);
+
+        List<RobotCounts> sites = client.call(api -> api.robots().countRobots(new RobotCountsQuery(null)));
+        assertThat(sites)
+                .flatMap(RobotCounts::models)
+                .filteredOn(count -> model.getDigest().equals(count.digest()))
+                .extracting(RobotCounts.ModelCount::robotCount)
+                .containsExactly(1);
     }
 
     /** Restores {@code backup} on empty disks. The dedicated gateway keeps its own. */

@@ -1,0 +1,13 @@
+# Between a restore and the baseline, `rollout suspend` found no watched rollout
+
+**Found by** a model tester of the operator's tools, from the code.
+
+**Symptom.** The command failed with "no reachable gateway knows an active rollout", although the rollout was watched and the robots ran its model.
+
+**Cause.** A gateway took the digest from its assignments, and a restore clears those.
+
+**Fix.** The view's entry of a monitored rollout has the digest.
+
+**Test.** `RestoreTest.watchedRolloutCanBeSuspendedBeforeTheBaseline`, with and without running controllers.
+
+**Cost.** One view field of feature level 6.
