@@ -9,6 +9,7 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.RolloutRecordOrBuilder;
 import dev.koru.protocol.ModelDigests;
 import java.nio.charset.StandardCharsets;
+import dev.koru.protocol.FeatureLevels;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -139,7 +140,8 @@ public final class Rollouts {
 
     /**
      * Returns the cohorts that the gate may draw, probe and roll back. After the promotion, these are the members that still
-     * have the model as their known-good one, have a fallback, and are no canaries of an active rollout.
+     * have the model as their known-good one, have a fallback, and are not assigned the model of an active rollout. Before the
+     * sixth feature level, they are not in its old arm either.
      */
     public static BitSet getMonitoredCohorts(ControllerStateOrBuilder state, RolloutRecordOrBuilder rollout) {
         if (!isWatched(rollout)) {
@@ -148,8 +150,10 @@ public final class Rollouts {
         BitSet cohortIds = getRevertibleCohorts(state, rollout);
         state.getRolloutsList().stream()
                 .filter(other -> isActive(other) && hasAnyTarget(other, cohortIds))
-                .forEach(active ->
-                        cohortIds.andNot(Cohorts.unite(getCanaryCohorts(active), getCohortsWithArms(active))));
+                .forEach(active -> cohortIds.andNot(
+                        FeatureLevels.hasSixthLevel(state.getSettings())
+                                ? getCandidateCohorts(active)
+                                : Cohorts.unite(getCanaryCohorts(active), getCohortsWithArms(active))));
         return cohortIds;
     }
 

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GateStepControlTest {
     private final StateFixture fixture = new StateFixture();
@@ -140,6 +142,26 @@ class GateStepControlTest {
         fixture.promoteModel("last", "v4");
         assertThat(fixture.formatSlots(1)).isEqualTo("- v4 [v2, v1]");
         assertThat(Rollouts.listMonitored(fixture.getState())).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {"5; {4, 5}; v2", "6; {0, 3, 4, 5}; v1"})
+    void watchCoversTheOldArmOfASuccessorFromTheSixthLevel(int level, String expectedIds, String expectedModel) {
+        StateFixture leveled = new StateFixture(level);
+        leveled.startDrawnRollout("release", "v2", false);
+        leveled.applyStep("release", step -> step.setAdvance(createAdvance(1)));
+        leveled.applyStep("release", step -> step.setAdvance(createAdvance(2)));
+        leveled.applyStep("release", step -> step.setPromote(true));
+        leveled.startRollout("next", "v3", false);
+
+        leveled.applyStep("next", step -> step.addAllOldArmCohortIds(List.of(0, 3)).addCandidateArmCohortIds(2));
+        leveled.applyStep("release", step -> step.addOldArmCohortIds(0));
+
+        assertThat(Rollouts.getMonitoredCohorts(leveled.getState(), leveled.getRollout("release")))
+                .hasToString(expectedIds);
+        assertThat(leveled.formatDesiredModels()).startsWith(expectedModel + " v3 v3 v2");
     }
 
     @Test

@@ -676,8 +676,7 @@ final class ReferenceFleet {
                                 && cohorts.get(cohortId).canRevert(release)
                                 && listActive().stream()
                                         .noneMatch(active -> active.members.contains(cohortId)
-                                                && (active.reached.contains(cohortId)
-                                                        || active.arms.containsKey(cohortId))))));
+                                                && active.arms.getOrDefault(cohortId, active.reached.contains(cohortId))))));
     }
 
     private boolean isUsable(String model) {
