@@ -9,5 +9,3 @@
 **Fix.** The successor recognizes the saved probe by its postponed first draw, and continues the confirmation from its start. That of one canary continues likewise.
 
 **Test.** `GrossHarmConfirmationTest.newLeaderRollsBackOnlyIfTheRiseHasEnded`.
-
-**Remains.** If a partition's data is stale at the end of the minute, nothing shows that the surge has continued, and the gate rolls back.

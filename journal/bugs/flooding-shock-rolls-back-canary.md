@@ -22,5 +22,13 @@
 **What failed.** `RateRuleTest` allows 5 s for the rollback of 1,800 events per robot-hour in a stage of 50%, and the alarm and the switch take 2 s each. Exempting rates from 1,200 an hour left 56 of 200 at x1,000, because the estimate rests on a second or two.
 Such a rate now only shortens the wait to those 5 s, in stages of over 25%. The first and last rows of the table are from that earlier version.
 
-**Remains.** The last row has no such alarm: its rollbacks are by the `rate` and `cohort` rules, whose model allows for one disturbance a day of up to x4. A shock of x50 in one of two canaries gave 4 false rollbacks in 400 with `d3df412f`, and 5 with a near-final version.
-An alarm is not deferred if its scope has a second canary: 3 of 21 trials at x3,600. `FloodReversalTest` has that case and a shock of 10 s as expected failures.
+## A second canary
+
+The last row has no such alarm. Its rollbacks, and those after a shock of x50 in one of two canaries, came from the `rate` rule. The shock reached the threshold alone, and four chance events in another canary confirmed it.
+In one trial the confirming canary was itself in a probe that had seen its rise on the old model.
+
+The other sites now need a third of the worst site's log likelihood ratio, up to 8, and a single other canary needs five robots. Every probed canary with a rise on the old model is left out.
+The shock of x50 gave 1 false rollback in 400 instead of 5, and the frequent shocks 1 in 200 instead of 4. `FloodReversalTest` has the case at x3,600, which had failed in 3 of 21 trials. [Short shocks](short-flood-rolls-back-canary.md) are fixed too.
+
+**Remains.** Strong shocks in two canaries at once send the same reports as wide harm, which must be rolled back within seconds.
+`FloodReversalTest.keepsAGoodModelAfterStrongShocksInTwoCanariesAtOnce` is an expected failure.

@@ -12,4 +12,4 @@
 
 **Cost.** Cohorts that are imported during a confirmation join the watch up to a minute later.
 
-**Remains.** By the code, an import also ends the [reversal of a flood](reversal-repeats-flood.md), whose events are in the old gate. Random periods then decide.
+A model reviewer suspected that a rollback of one class omits the cohorts that are imported meanwhile. It does not: every pooled scope rolls back the whole rollout, and the test checks the imported cohort.

@@ -17,7 +17,18 @@ The reversal also recognizes a flood by its events after the switch, if the prob
 
 **Test.** `FloodReversalTest.leavesACanaryOnTheOldModelAndPagesIfItsFloodOutlastsTheSwitchForHours`.
 
-**Cost.** If a fault floods one canary of a good model for about half an hour, an operator must acknowledge it. The stages of 600 drawn good rollouts at 2,000 robots had no rollback and the same pages, with and without the fix (seed 7800001).
+**Cost.** If a fault floods one canary of a good model for about half an hour, it leaves the rollout with a page. The stage continues with the other canaries. The stages of 600 drawn good rollouts at 2,000 robots had no rollback and the same pages, with and without the fix (seed 7800001).
 
-**Remains.** Wider stages and the watch still clear such a flood: 10 of 10 trials after the promotion, as with `d3df412f`. The same rule may suit them, but its cost on a large fleet's good rollouts has not been measured.
-`FloodReversalTest.keepsAPromotedModelOffACohortWhoseFloodOutlastsTheSwitchForHours` is an expected failure.
+## Wider stages and the watch
+
+These still cleared such a flood in release `8cbf5586`: 30 of 30 trials after the promotion. Its cohorts now stay in their probe on the old model, with a page after 30 minutes, until the flood ends.
+One return then decides. After a day, or at the end of the watch, they stay on the old model. The probe saves that a flood started it, so a restart or an import no longer leaves it to random periods.
+
+With a carry-over of 6 h, 28 of those 30 trials now end in a rollback within the watch of 12 h, and all page.
+
+**What failed.** Giving up when the old model was not quiet soon after the flood left 7 of 30 to random periods. Excluding the cohorts after 30 minutes, as in a small stage, took a site with cumulative counters out of a good rollout (`CountingTest`).
+
+**Test.** `FloodReversalTest.keepsAPromotedModelOffACohortWhoseFloodOutlastsTheSwitchForHours` and the two tests that follow it, and `continuesTheReversalAfterARestartOfAllControllers`.
+
+**Cost.** The one return of a bad model lasts for seconds, but its harm outlasts that too: with a carry-over of 6 h, the cohort floods for 6 h twice. Nothing else tells it from a local fault of 6 h.
+A good model's cohort stays on the old model if it has a flood in the last minutes of the watch. `ProbeRecord` has a new field, which earlier releases ignore.

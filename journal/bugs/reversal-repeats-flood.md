@@ -6,7 +6,7 @@
 
 **Cause.** The reversal read debounced events, which hide a flood, and ignored the first minute of the return. If few robots flooded, it left the decision to random periods, as every probe after 100% did.
 
-**Fix.** `FloodReversal` reads raw events. In a stage with few canaries, a flood that ends with the probe's first switch rolls back without a return. Otherwise the return lasts for about eight events, and the flood must end with the next switch.
+**Fix.** `FloodReversal` reads raw events. In a stage with few canaries, a flood that ends with the probe's first switch rolls back without a return ([since narrowed](short-flood-rolls-back-canary.md) to one that began with the switch to the candidate). Otherwise the return lasts for about eight events, and the flood must end with the next switch.
 A suspicion waits for up to 15 s while a flood may be starting, because four events cannot show one.
 
 | Median excess incidents; 1,000 robots, 50 trials, tuning seed | `2b70d7d2` | `d3df412f` | Fixed |
@@ -25,7 +25,7 @@ A suspicion waits for up to 15 s while a flood may be starting, because four eve
 Until the robots have left the candidate, both send the same reports as a lasting flood, so no rule can keep them without exposing the robots to that again.
 The x300 case of `CanaryDetectorTest.keepsAGoodModelWhoseFirstMinuteIsBadInOneCanary` demanded that return. It is now an expected failure in `FloodReversalTest`, beside a test with a declared warm-up.
 A shock of 400 incidents per robot-hour in one canary of stage 2 rolled back 7 of 30 good models if it lasted 20 s, against none in `d3df412f`. Neither rolled back at 45 s.
-The fix stays, because the old rule kept robots on a flooding model for minutes. At x300 the robots leave the candidate after 14 s instead of 12.
+That is [fixed](short-flood-rolls-back-canary.md). At x300 the robots leave the candidate after 14 s instead of 12.
 
 ## What failed
 

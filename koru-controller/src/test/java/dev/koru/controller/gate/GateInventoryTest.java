@@ -91,6 +91,9 @@ class GateInventoryTest {
                 .isEqualTo(shared ? RolloutState.PROMOTED : RolloutState.ROLLED_BACK);
         if (shared) {
             assertThat(cluster.getReleaseStatus().targetCohortCount()).isEqualTo(cohortCount + 1);
+        } else {
+            // The gate never had the imported cohort.
+            assertThat(edge.getDesiredDigest(cohortCount)).isEqualTo(ControllerCluster.getDigest("v1"));
         }
     }
 

@@ -156,7 +156,8 @@ class GateStepControlTest {
         leveled.applyStep("release", step -> step.setPromote(true));
         leveled.startRollout("next", "v3", false);
 
-        leveled.applyStep("next", step -> step.addAllOldArmCohortIds(List.of(0, 3)).addCandidateArmCohortIds(2));
+        leveled.applyStep(
+                "next", step -> step.addAllOldArmCohortIds(List.of(0, 3)).addCandidateArmCohortIds(2));
         leveled.applyStep("release", step -> step.addOldArmCohortIds(0));
 
         assertThat(Rollouts.getMonitoredCohorts(leveled.getState(), leveled.getRollout("release")))

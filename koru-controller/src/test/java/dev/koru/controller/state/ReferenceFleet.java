@@ -676,7 +676,8 @@ final class ReferenceFleet {
                                 && cohorts.get(cohortId).canRevert(release)
                                 && listActive().stream()
                                         .noneMatch(active -> active.members.contains(cohortId)
-                                                && active.arms.getOrDefault(cohortId, active.reached.contains(cohortId))))));
+                                                && active.arms.getOrDefault(
+                                                        cohortId, active.reached.contains(cohortId))))));
     }
 
     private boolean isUsable(String model) {

@@ -155,6 +155,13 @@ final class Assignments {
         return streamRecentSwitches(states[cohort]).findFirst().orElse(Long.MAX_VALUE);
     }
 
+    /** Returns the times of the switches of {@code cohort} after {@code startMillis}, oldest first. */
+    long[] listSwitchMillis(int cohort, long startMillis) {
+        return Arrays.stream(states[cohort].switchMillis)
+                .filter(millis -> millis > startMillis)
+                .toArray();
+    }
+
     /** Returns the time for which {@code cohort} has been assigned the candidate since {@code sinceMillis}. */
     long sumCandidateMillis(int cohort, long sinceMillis) {
         long[] times = states[cohort].switchMillis;

@@ -2,17 +2,35 @@ package dev.koru.gate.rollout;
 
 import dev.koru.protocol.wire.Evidence;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * Separates overwhelming harm in one canary from a shock there. A probe takes the robots off the candidate as soon as the rollback
- * would. The rollback follows within seconds, unless the events continue on the old model; then the probe decides.
+ * would. If the events began with the switch to the candidate, the rollback follows within seconds, unless they continue on the old
+ * model. Otherwise the probe decides, unless the robots do not obey it.
  *
  * <p>Only the leader has this state. A successor still has the alarm, and continues from the time of the switch.
  */
 final class CanaryConfirmation {
     private static final long TIMEOUT_MILLIS = 12_000;
     private static final long MAX_BLOCKED_MILLIS = 1000;
+
+    /** A replica without a majority assumes that a probe was not delivered after this much work on the candidate, per robot. */
+    private static final double MISSED_SWITCH_SECONDS = 8;
+
+    /** Robots that still flood on the candidate this long after the switch have not obeyed the probe. */
+    private static final long SWITCH_TIMEOUT_MILLIS = 45_000;
+
+    /** From this rate per robot, a few seconds of events are a flood, even if they overstate it. */
+    private static final double MIN_MARKED_HOURLY_RATE = 2 * FloodCounts.MIN_HOURLY_RATE;
+
+    /** Below this log likelihood ratio, the other canaries of an alarm's scope do not share the rise. */
+    private static final double MIN_SHARED_STRENGTH = 4;
 
     /** After this long, the rollback has been saved, or this replica has lost its leadership. */
     private static final long LIFETIME_MILLIS = 60_000;
@@ -27,12 +45,22 @@ final class CanaryConfirmation {
     private static final long URGENT_TIMEOUT_MILLIS = 5000;
 
     /** {@code evidence} and {@code counts} are from before the switch. */
-    private record Deferral(Alarm alarm, Evidence evidence, int cohort, FloodCounts counts, long startMillis) {}
+    private record Deferral(
+            Alarm alarm,
+            Evidence evidence,
+            int cohort,
+            FloodCounts counts,
+            long startMillis,
+            boolean beganWithSwitch) {}
 
     private final RolloutContext context;
     private final Probes probes;
     private final EvidenceBuilder evidence;
     private final List<Deferral> deferrals = new ArrayList<>();
+
+    /** The cohorts of the deferrals whose probe has been saved. */
+    private final BitSet savedCohorts = new BitSet();
+
     private long lastCheckMillis;
 
     CanaryConfirmation(RolloutContext context, Probes probes, EvidenceBuilder evidence) {
@@ -49,14 +77,10 @@ final class CanaryConfirmation {
                 || decision.isFinal()) {
             return false;
         }
-        int[] canaries = context.streamEligible(alarm.scope())
-                .filter(cohort -> context.assignments.isOnCandidate(cohort) || context.assignments.isProbed(cohort))
-                .limit(2)
-                .toArray();
-        if (canaries.length != 1) {
+        int cohort = findSuspect(alarm).orElse(-1);
+        if (cohort < 0) {
             return false;
         }
-        int cohort = canaries[0];
         // Several rules and metrics can raise their alarms at once.
         if (context.assignments.isProbed(cohort)
                 && deferrals.stream().anyMatch(deferral -> deferral.cohort() == cohort)) {
@@ -69,7 +93,12 @@ final class CanaryConfirmation {
         }
         long startMillis = context.getTimeMillis() - switchAgeMillis;
         FloodCounts counts = FloodCounts.readCounts(
-                context, alarm.metric(), canaries, true, startMillis - FloodReversal.LOOKBACK_MILLIS, startMillis);
+                context,
+                alarm.metric(),
+                new int[] {cohort},
+                true,
+                startMillis - FloodReversal.LOOKBACK_MILLIS,
+                startMillis);
         if (!counts.isOverwhelming() || !decision.canRedraw(cohort)) {
             return false;
         }
@@ -78,14 +107,64 @@ final class CanaryConfirmation {
             probes.startProbes(
                     List.of(Alarm.ofSuspicion(cohort, alarm.metric(), counts.getRate(), counts.usualRate())), decision);
         }
+        savedCohorts.set(cohort, switched);
         if (!context.assignments.isProbed(cohort)) {
             return false;
         }
         // A suspicion that waits for a flood would have started this probe before the alarm, so the probe decides.
         if (context.alarms.listAlarms(0).stream().noneMatch(waiting -> waiting.scope() == cohort)) {
-            deferrals.add(new Deferral(alarm, alarmEvidence, cohort, counts, startMillis));
+            Optional<Probe> laterProbe = probes.getProbes().stream()
+                    .filter(probe -> probe.state.getCohortsList().contains(cohort)
+                            && !FloodReversal.hasBegunWithSwitch(context, probe.state))
+                    .findAny();
+            laterProbe.ifPresent(probe -> markFlood(probe, alarm.metric(), counts));
+            deferrals.add(new Deferral(alarm, alarmEvidence, cohort, counts, startMillis, laterProbe.isEmpty()));
         }
         return true;
+    }
+
+    /** Leaves {@code probe} to the {@link FloodReversal}, although its switch may come before that has enough events. */
+    private static void markFlood(Probe probe, int metric, FloodCounts counts) {
+        if (probe.state.getMetric() == metric
+                && probe.state.getFloodRate() == 0
+                && counts.isSpread()
+                && counts.getHourlyRatePerRobot() >= MIN_MARKED_HOURLY_RATE) {
+            probe.state.setFloodRate(counts.getRate());
+            probe.saveState();
+        }
+    }
+
+    /** Returns the only canary in the scope of {@code alarm}, or the only one of several in which a flood may be starting. */
+    private OptionalInt findSuspect(Alarm alarm) {
+        int[] canaries = context.streamEligible(alarm.scope())
+                .filter(cohort -> context.assignments.isOnCandidate(cohort) || context.assignments.isProbed(cohort))
+                .toArray();
+        if (canaries.length <= 1) {
+            return Arrays.stream(canaries).findAny();
+        }
+        long nowMillis = context.getTimeMillis();
+        long startMillis = nowMillis - FloodReversal.LOOKBACK_MILLIS;
+        int[] counts = new int[context.layout.getCohortCount()];
+        context.eventLog.visitEvents(
+                alarm.metric(),
+                startMillis,
+                (timeMillis, cohort, flags) -> counts[cohort] += flags & EventLog.ON_CANDIDATE);
+        int worst = Arrays.stream(canaries)
+                .boxed()
+                .max(Comparator.comparingInt(cohort -> counts[cohort]))
+                .orElseThrow();
+        FloodCounts own =
+                FloodCounts.readCounts(context, alarm.metric(), new int[] {worst}, true, startMillis, nowMillis);
+        FloodCounts others = FloodCounts.readCounts(
+                context,
+                alarm.metric(),
+                Arrays.stream(canaries).filter(cohort -> cohort != worst).toArray(),
+                true,
+                startMillis,
+                nowMillis);
+        double sharedStrength =
+                Alarm.computeStrength(others.timelyCount(), others.usualRate() * FloodReversal.LOOKBACK_MILLIS / 1000);
+        return own.isSpread() && sharedStrength < MIN_SHARED_STRENGTH ? OptionalInt.of(worst) : OptionalInt.empty();
     }
 
     void runDueChecks(Decision decision) {
@@ -96,20 +175,52 @@ final class CanaryConfirmation {
         // A deferral stays after its rollback, whose step may be refused.
         deferrals.removeIf(deferral -> hasExpired(deferral) || hasContinued(deferral));
         for (Deferral deferral : deferrals) {
-            if (context.assignments.isEligible(deferral.cohort()) && hasEnded(deferral)) {
+            if (context.assignments.isEligible(deferral.cohort())
+                    && (deferral.beganWithSwitch() ? hasEnded(deferral) : hasIgnoredSwitch(deferral))) {
                 decision.rollBack(deferral.alarm().scope(), deferral.evidence());
             }
         }
     }
 
-    /** Returns the deferred alarms if this replica has been unable to save a step, which a probe needs and a rollback does not. */
+    /**
+     * Returns the deferred alarms if this replica has been unable to save a step, which a probe needs and a rollback does not. Once the
+     * probe is saved, another leader may continue it, so only the counts can confirm an alarm.
+     */
     List<Alarm> listBlockedAlarms() {
         return context.getTimeMillis() - lastCheckMillis < MAX_BLOCKED_MILLIS
                 ? List.of()
                 : deferrals.stream()
-                        .filter(deferral -> !hasExpired(deferral))
+                        .filter(deferral ->
+                                !hasExpired(deferral) && (!savedCohorts.get(deferral.cohort()) || showsHarm(deferral)))
                         .map(Deferral::alarm)
                         .toList();
+    }
+
+    /** Must be called after the assignments have been restored. */
+    void restore() {
+        deferrals.forEach(
+                deferral -> savedCohorts.set(deferral.cohort(), context.assignments.isProbed(deferral.cohort())));
+    }
+
+    /** Returns whether the robots of {@code cohorts} have kept working on the candidate after a probe's switch at {@code startMillis}. */
+    static boolean hasMissedSwitch(RolloutContext context, int[] cohorts, long startMillis) {
+        WorkLog.Interval interval = context.workLog.getInterval(startMillis);
+        return Arrays.stream(cohorts)
+                        .mapToDouble(cohort -> interval.getModelSeconds(cohort, true))
+                        .sum()
+                >= MISSED_SWITCH_SECONDS * FloodCounts.countWorkingRobots(context, cohorts);
+    }
+
+    private boolean showsHarm(Deferral deferral) {
+        return (deferral.beganWithSwitch() && isOldModelQuiet(deferral))
+                || hasMissedSwitch(context, new int[] {deferral.cohort()}, deferral.startMillis());
+    }
+
+    private boolean isOldModelQuiet(Deferral deferral) {
+        double seconds =
+                FloodReversal.sumOldModelSeconds(context, new int[] {deferral.cohort()}, deferral.startMillis());
+        return deferral.counts().getRate() * seconds >= MIN_MISSING_EVENT_COUNT
+                && readOldModelCounts(deferral).rawCount() == 0;
     }
 
     private boolean hasExpired(Deferral deferral) {
@@ -124,15 +235,26 @@ final class CanaryConfirmation {
     private boolean hasEnded(Deferral deferral) {
         FloodCounts counts = deferral.counts();
         int oldModelCount = readOldModelCounts(deferral).rawCount();
-        double missingCount = counts.getRate()
-                * FloodReversal.sumOldModelSeconds(context, new int[] {deferral.cohort()}, deferral.startMillis());
         return getElapsedMillis(deferral) >= TIMEOUT_MILLIS
-                || (missingCount >= MIN_MISSING_EVENT_COUNT && oldModelCount == 0)
+                || isOldModelQuiet(deferral)
                 || (context.stage.getSchedule().getStage().getFraction() > MAX_NARROW_FRACTION
                         && counts.getHourlyRatePerRobot() >= URGENT_HOURLY_RATE
                         && 1000 * counts.durationSeconds() + (double) getElapsedMillis(deferral)
                                 >= URGENT_TIMEOUT_MILLIS
                         && oldModelCount == 0);
+    }
+
+    private boolean hasIgnoredSwitch(Deferral deferral) {
+        long nowMillis = context.getTimeMillis();
+        return getElapsedMillis(deferral) >= SWITCH_TIMEOUT_MILLIS
+                && FloodCounts.readCounts(
+                                context,
+                                deferral.alarm().metric(),
+                                new int[] {deferral.cohort()},
+                                true,
+                                nowMillis - TIMEOUT_MILLIS,
+                                nowMillis)
+                        .isSustained();
     }
 
     private FloodCounts readOldModelCounts(Deferral deferral) {

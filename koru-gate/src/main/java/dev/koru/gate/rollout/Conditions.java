@@ -9,7 +9,7 @@ import java.util.Set;
  * @param dataAgeMillis the age of the least current partition that has one of the rollout's cohorts
  * @param advanceAllowed false while the rollout is paused or awaits an approval
  * @param paused also stops a swap from redrawing its arms
- * @param rollbackUnacknowledged a cohort was rolled back, and no operator has chosen to continue
+ * @param rollbackUnacknowledged a cohort was rolled back, and no operator has chosen to continue; stops a swap as {@code paused} does
  * @param frozenSiteIds sites in a freeze window; no step there assigns the candidate
  * @param freshPartitionIds the partitions whose own data is fresh. It matters only if {@code dataAgeMillis} is not
  */

@@ -10,8 +10,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -184,8 +186,15 @@ final class FloodRule {
 
     private boolean isWatched(int cohort, int metric) {
         return context.assignments.isOnCandidate(cohort)
-                && (!context.assignments.isProbed(cohort) || context.preemptingFloodMetrics[cohort].test(metric))
-                && !context.assignments.isInWashout(cohort);
+                && !context.assignments.isInWashout(cohort)
+                && context.findProbe(cohort)
+                        .map(probe -> probe.yieldsToLocalFloods() || probe.yieldsToFlood(metric))
+                        .orElse(true);
+    }
+
+    /** Returns the pooled probe that has the cohort of {@code flood}, if only a local flood may take it. */
+    private Optional<Probe> findPooledProbe(Flood flood) {
+        return context.findProbe(flood.cohort).filter(probe -> !probe.yieldsToFlood(flood.metric));
     }
 
     /** Raises an alarm for each flooded scope. The probe of the strongest takes the cohorts of those that overlap it. */
@@ -229,13 +238,32 @@ final class FloodRule {
                                 .anyMatch(cohort -> context.observations.getWorkingCount(cohort) > 0));
     }
 
-    /** Returns the flooded scopes, narrowest first. A cohort is left out if the controls of one of its scopes flood too. */
+    /** Returns the flooded scopes, narrowest first. A pooled probe keeps the cohorts that it switches if a pooled scope floods. */
     private Map<Integer, Totals> sumFloodedScopes(int metric) {
+        Map<Integer, Totals> totalsByScope = sumFloodedScopes(metric, flood -> true);
+        if (totalsByScope.keySet().stream().noneMatch(layout::isPooled)) {
+            return totalsByScope;
+        }
+        BitSet keptCohorts = new BitSet();
+        floods.values().stream()
+                .filter(flood -> flood.metric == metric)
+                .flatMap(flood -> findPooledProbe(flood).stream())
+                .distinct()
+                .flatMapToInt(Probe::streamSample)
+                .forEach(keptCohorts::set);
+        return keptCohorts.isEmpty()
+                ? totalsByScope
+                : sumFloodedScopes(metric, flood -> !keptCohorts.get(flood.cohort));
+    }
+
+    /** Sums the floods that pass {@code filter}. A cohort is left out if the controls of one of its scopes flood too. */
+    private Map<Integer, Totals> sumFloodedScopes(int metric, Predicate<Flood> filter) {
         Map<Integer, Boolean> sharedByScope = new HashMap<>();
         Map<Integer, Totals> totalsByScope = new TreeMap<>();
         for (Flood flood : floods.values()) {
             int[] scopes = layout.getScopes(flood.cohort);
             if (flood.metric == metric
+                    && filter.test(flood)
                     && !isUsualObstruction(flood)
                     && Arrays.stream(scopes)
                             .skip(Layout.SITE_POSITION)
@@ -278,7 +306,9 @@ final class FloodRule {
         totals.floodingCount += countFloodingRobots(flood.cohort, flood.metric, true);
         totals.floodedSites.add(layout.getSite(flood.cohort));
         totals.floodedCohortCount++;
-        totals.beganOnCandidate &= onsetTests.get(flood.cohort * metricCount + flood.metric);
+        // The old arm of a pooled probe may have the flood too, but is no control here.
+        totals.beganOnCandidate &= onsetTests.get(flood.cohort * metricCount + flood.metric)
+                && findPooledProbe(flood).isEmpty();
     }
 
     /** In a cohort of two or three, an obstruction reaches every robot. A probe of each would keep the stage from passing. */

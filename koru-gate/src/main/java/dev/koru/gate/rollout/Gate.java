@@ -111,6 +111,8 @@ public final class Gate implements AutoCloseable {
         stage.restore(changedKeys);
         context.assignments.restore(saved, changedKeys);
         probes.restore(changedKeys);
+        grossHarm.restore();
+        canaryHarm.restore();
         suspicionFilter.restore(changedKeys);
         monitors.criticalEvents.forEach(events -> events.restore(changedKeys));
     }

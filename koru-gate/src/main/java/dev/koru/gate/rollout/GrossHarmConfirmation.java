@@ -1,7 +1,9 @@
 package dev.koru.gate.rollout;
 
+import dev.koru.gate.proto.SurgeRecord;
 import dev.koru.protocol.wire.Evidence;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,12 +12,14 @@ import java.util.Optional;
 
 /**
  * Separates gross harm from an unrelated surge when there are no controls. A probe of the fleet takes the robots off the candidate as
- * soon as a rollback would. The rollback follows unless the surge continues on the old model for a minute.
+ * soon as a rollback would. The rollback follows unless the surge continues on the old model for a minute. An overwhelming one is
+ * read from raw events, for 20 s. If it continues, the {@link SurgeReversal} decides.
  *
  * <p>Only the leader has this state. A successor still has the alarm, and continues from the start of the saved probe.
  */
 final class GrossHarmConfirmation {
     private static final long TIMEOUT_MILLIS = 60_000;
+    private static final long SURGE_TIMEOUT_MILLIS = 20_000;
     private static final long CHECK_INTERVAL_MILLIS = 250;
     private static final long MAX_BLOCKED_MILLIS = 1000;
 
@@ -43,6 +47,7 @@ final class GrossHarmConfirmation {
 
     private long startMillis;
     private long nextCheckMillis;
+    private boolean probeSaved;
 
     GrossHarmConfirmation(RolloutContext context, Probes probes, EvidenceBuilder evidence) {
         this.evidence = evidence;
@@ -55,14 +60,38 @@ final class GrossHarmConfirmation {
      * alarm are its scope's level during and before the rise.
      */
     boolean deferAlarm(Alarm alarm, Decision decision) {
-        // The alarm of a flood or an overwhelming rise has no ratio.
         if (alarm.rule() != Evidence.Rule.RULE_GROSS_HARM
-                || alarm.getRatio() == 1
                 || context.layout.isAvailability(alarm.metric())
                 || !context.stage.getSchedule().isLast()
-                || decision.isFinal()
-                || ((alarms.isEmpty() || hasExpired()) && !resumeProbe() && !startProbe(alarm, decision))) {
+                || decision.isFinal()) {
             return false;
+        }
+        Optional<Probe> surgeProbe = findFleetProbe().filter(probe -> probe.state.hasSurge());
+        if (surgeProbe.isPresent()
+                && context.getTimeMillis() - surgeProbe.get().state.getStartMillis() >= SURGE_TIMEOUT_MILLIS) {
+            // Only the events of the cohorts that have returned to the candidate add evidence.
+            return surgeProbe.get().streamCohorts().noneMatch(context.assignments::isOnCandidate);
+        }
+        // The alarm of a flood or an overwhelming rise has no ratio.
+        boolean overwhelming = alarm.getRatio() == 1;
+        if (overwhelming
+                && context.offsets.getOffset(context.layout.getFleetScope()).getHadSurge()) {
+            return false;
+        }
+        double rawRatio = SurgeReversal.estimateRatio(context, alarm);
+        if ((alarms.isEmpty() || hasExpired())
+                && !resumeProbe()
+                && !startProbe(alarm, overwhelming ? rawRatio : Math.max(MIN_RATIO, alarm.getRatio()), decision)) {
+            return false;
+        }
+        Probe probe = findFleetProbe().orElse(null);
+        if (probe == null) {
+            return false;
+        }
+        if (overwhelming && !probe.state.hasSurge()) {
+            probes.mergeProbes(probe, decision);
+            probe.state.setSurge(SurgeReversal.createRecord(context, alarm, rawRatio));
+            probe.saveState();
         }
         if (alarms.keySet().stream().noneMatch(known -> known.metric() == alarm.metric())) {
             alarms.put(alarm, evidence.describeAlarm(alarm));
@@ -79,13 +108,11 @@ final class GrossHarmConfirmation {
             return;
         }
         nextCheckMillis = nowMillis + CHECK_INTERVAL_MILLIS;
-        boolean timedOut = nowMillis - startMillis >= TIMEOUT_MILLIS;
+        boolean timedOut = hasTimedOut();
         // The alarms stay until the rollback is saved, which ends this gate.
         List<Alarm> confirmed = alarms.keySet().stream()
-                .filter(alarm -> timedOut
-                        ? !decision.getConditions().isDataFresh()
-                                || computeEvidence(alarm, nowMillis - FINAL_WINDOW_MILLIS) <= 0
-                        : computeEvidence(alarm, startMillis) <= -MIN_EVIDENCE)
+                .filter(alarm -> computeContinuedEvidence(alarm, listReadableCohorts(alarm, decision))
+                        <= (timedOut ? 0 : -MIN_EVIDENCE))
                 .toList();
         confirmed.forEach(alarm -> decision.rollBack(alarm.scope(), Objects.requireNonNull(alarms.get(alarm))));
         if (timedOut && !decision.isFinal()) {
@@ -93,15 +120,56 @@ final class GrossHarmConfirmation {
         }
     }
 
-    /** Returns the deferred alarms if this replica has been unable to save a step, which a probe needs and a rollback does not. */
+    /** Returns the cohorts of the alarm's scope whose data is fresh, or all if none has any. Their data so far must then decide. */
+    private int[] listReadableCohorts(Alarm alarm, Decision decision) {
+        int[] members = context.layout.getMembers(alarm.scope());
+        int[] fresh = Arrays.stream(members).filter(decision::hasFreshData).toArray();
+        return fresh.length > 0 ? fresh : members;
+    }
+
+    /**
+     * Returns the deferred alarms if this replica has been unable to save a step, which a probe needs and a rollback does not. Once the
+     * probe is saved, another leader may continue it, so only the counts can confirm an alarm.
+     */
     List<Alarm> listBlockedAlarms() {
-        return hasExpired() || context.getTimeMillis() - nextCheckMillis < MAX_BLOCKED_MILLIS
-                ? List.of()
-                : List.copyOf(alarms.keySet());
+        if (hasExpired() || context.getTimeMillis() - nextCheckMillis < MAX_BLOCKED_MILLIS) {
+            return List.of();
+        }
+        return alarms.keySet().stream()
+                .filter(alarm -> !probeSaved || (!hasTimedOut() && showsHarm(alarm)))
+                .toList();
+    }
+
+    /** Must be called after the probes have been restored. */
+    void restore() {
+        probeSaved = findFleetProbe().isPresent();
     }
 
     boolean isOpen() {
         return !alarms.isEmpty() && !hasExpired();
+    }
+
+    private boolean hasTimedOut() {
+        return context.getTimeMillis() - startMillis
+                >= (findSurge().isPresent() ? SURGE_TIMEOUT_MILLIS : TIMEOUT_MILLIS);
+    }
+
+    private Optional<SurgeRecord> findSurge() {
+        return findFleetProbe().filter(probe -> probe.state.hasSurge()).map(probe -> probe.state.getSurge());
+    }
+
+    /** Returns whether the rise has ended on the old model, or the probe has not reached the robots. */
+    private boolean showsHarm(Alarm alarm) {
+        int[] cohorts = context.streamEligible(alarm.scope()).toArray();
+        return computeContinuedEvidence(alarm, cohorts) <= -MIN_EVIDENCE
+                || CanaryConfirmation.hasMissedSwitch(context, cohorts, startMillis);
+    }
+
+    private double computeContinuedEvidence(Alarm alarm, int[] cohorts) {
+        long sinceMillis = hasTimedOut() ? context.getTimeMillis() - FINAL_WINDOW_MILLIS : startMillis;
+        return findSurge()
+                .map(surge -> computeRawEvidence(alarm, surge, cohorts))
+                .orElseGet(() -> computeEvidence(alarm, cohorts, sinceMillis));
     }
 
     /** Returns whether this replica has lost its leadership before the verdict. */
@@ -128,16 +196,16 @@ final class GrossHarmConfirmation {
         return probeStartMillis + TIMEOUT_MILLIS + CHECK_INTERVAL_MILLIS;
     }
 
-    private boolean startProbe(Alarm alarm, Decision decision) {
+    private boolean startProbe(Alarm alarm, double ratio, Decision decision) {
         int fleet = context.layout.getFleetScope();
         if (!context.canSwitchBack()
                 || probes.getProbes().stream().anyMatch(probe -> isFleetProbe(probe) && !probe.state.getMild())
                 || !context.streamEligible(fleet).allMatch(decision::canRedraw)) {
             return false;
         }
-        probes.startProbes(
-                List.of(Alarm.ofSuspicion(fleet, alarm.metric(), Math.max(MIN_RATIO, alarm.getRatio()), 1)), decision);
+        probes.startProbes(List.of(Alarm.ofSuspicion(fleet, alarm.metric(), ratio, 1)), decision);
         alarms.clear();
+        probeSaved = false;
         startMillis = context.getTimeMillis();
         nextCheckMillis = startMillis;
         // Interpolation from an earlier sample would misplace the working time on the old model.
@@ -147,6 +215,12 @@ final class GrossHarmConfirmation {
                 .findAny()
                 .map(this::revertAllCohorts)
                 .isPresent();
+    }
+
+    private Optional<Probe> findFleetProbe() {
+        return probes.getProbes().stream()
+                .filter(probe -> isFleetProbe(probe) && !probe.state.getMild())
+                .findAny();
     }
 
     private boolean isFleetProbe(Probe probe) {
@@ -165,19 +239,20 @@ final class GrossHarmConfirmation {
     }
 
     /** Returns the log likelihood ratio of a rise that continues on the old model since {@code sinceMillis}, to one that has ended. */
-    private double computeEvidence(Alarm alarm, long sinceMillis) {
+    private double computeEvidence(Alarm alarm, int[] cohorts, long sinceMillis) {
+        BitSet members = new BitSet();
+        Arrays.stream(cohorts).forEach(members::set);
         int[] count = new int[1];
         context.eventLog.visitEvents(
                 alarm.metric(),
                 sinceMillis,
-                (timeMillis, cohort, flags) ->
-                        count[0] += (flags & (EventLog.COUNTED | EventLog.ON_CANDIDATE)) == EventLog.COUNTED
-                                        && context.layout.isMember(cohort, alarm.scope())
+                (timeMillis, cohort, flags) -> count[0] +=
+                        (flags & (EventLog.COUNTED | EventLog.ON_CANDIDATE)) == EventLog.COUNTED && members.get(cohort)
                                 ? 1
                                 : 0);
         WorkLog.Interval interval = context.workLog.getInterval(sinceMillis);
         double expectedCount = alarm.expectedCount()
-                * Arrays.stream(context.layout.getMembers(alarm.scope()))
+                * Arrays.stream(cohorts)
                         .mapToDouble(cohort -> context.offsets.getRate(alarm.metric(), cohort)
                                 * interval.getModelSeconds(cohort, false))
                         .sum();
@@ -185,5 +260,14 @@ final class GrossHarmConfirmation {
                 ? Math.max(MIN_RATIO, alarm.getRatio())
                 : MIN_RATIO;
         return new ArmCounts(count[0], expectedCount).computeEvidence(CONTINUED_SHARE * ratio, ENDED_SHARE * ratio);
+    }
+
+    /** Like {@link #computeEvidence}, since the switch and from raw events. The debounce makes an overwhelming rise look ended. */
+    private double computeRawEvidence(Alarm alarm, SurgeRecord surge, int[] cohorts) {
+        double ratio = alarm.metric() == surge.getMetric()
+                ? surge.getRatio()
+                : alarm.getRatio() == 1 ? RiseAttribution.OVERWHELMING_RATIO : alarm.observedCount();
+        return SurgeReversal.readRawCounts(context, alarm.metric(), cohorts, false, startMillis)
+                .computeEvidence(CONTINUED_SHARE * ratio, ENDED_SHARE * ratio);
     }
 }

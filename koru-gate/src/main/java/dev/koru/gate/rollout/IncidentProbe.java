@@ -104,6 +104,9 @@ final class IncidentProbe extends Probe {
     /** The oldest cohorts of a scope are those in which a leak can have caused its rise. */
     private static final double START_AGE_QUANTILE = 0.8;
 
+    /** Every suspicion of the {@link FloodRule} has a higher ratio, so no flood ends its own probe. */
+    private static final double MIN_FLOOD_RATIO = 7;
+
     private static final double MAX_COUNT_OVER_EXPECTED = 3;
 
     private static final double SATURATED_RECOUNT_SHARE = 0.3;
@@ -136,12 +139,23 @@ final class IncidentProbe extends Probe {
     @Override
     boolean delaysFirstDraw(Decision decision) {
         int[] cohorts = streamCohorts().toArray();
+        if (state.hasSurge() && cohorts.length > 0) {
+            return advanceSurge(cohorts, decision);
+        }
         if (cohorts.length == 0 || !Arrays.stream(cohorts).allMatch(decision::canRedraw)) {
             return false;
         }
         FloodReversal flood = FloodReversal.findRunning(context, state, cohorts).orElse(null);
         if (flood != null) {
-            return applyVerdict(flood.computeVerdict(), cohorts, flood::createAlarm, decision);
+            if (state.getFloodRate() == 0) {
+                state.setFloodRate(flood.computeFirstFloodRate());
+                saveState();
+            }
+            Reversal.Verdict verdict = flood.computeVerdict();
+            if (verdict == Reversal.Verdict.INCONCLUSIVE && context.assignments.isOnCandidate(cohorts[0])) {
+                setFirstCounts(new Reversal(context, state, cohorts).readReturnCounts());
+            }
+            return applyVerdict(verdict, cohorts, flood::createAlarm, decision);
         }
         if (!Reversal.isRunning(context, state)) {
             return false;
@@ -154,6 +168,25 @@ final class IncidentProbe extends Probe {
         return applyVerdict(verdict, cohorts, reversal::createAlarm, decision);
     }
 
+    /** Returns whether the {@link SurgeReversal} continues. */
+    private boolean advanceSurge(int[] cohorts, Decision decision) {
+        SurgeReversal surge = new SurgeReversal(context, state.getSurge(), state.getStartMillis(), cohorts);
+        decision.reportAlarm(
+                Alarm.ofSuspicion(state.getScope(), state.getSurge().getMetric(), 1, 1),
+                "An overwhelming rise has continued on the old model. The fleet stays there until it ends, and a few cohorts then test the candidate.");
+        Reversal.Verdict verdict = hasSurgeTimedOut() ? Reversal.Verdict.HARM : surge.computeVerdict(decision);
+        if (verdict == Reversal.Verdict.INCONCLUSIVE) {
+            context.offsets.setOffset(
+                    state.getScope(), getOffset().toBuilder().setHadSurge(true).build());
+            state.clearSurge();
+        }
+        return applyVerdict(verdict, surge.getSample(), surge::createAlarm, decision);
+    }
+
+    private boolean hasSurgeTimedOut() {
+        return getElapsedMillis() >= TIMEOUT_MILLIS;
+    }
+
     /** Returns whether the reversal continues. */
     private boolean applyVerdict(Reversal.Verdict verdict, int[] cohorts, Supplier<Alarm> alarm, Decision decision) {
         switch (verdict) {
@@ -163,11 +196,19 @@ final class IncidentProbe extends Probe {
                 decision.actOnAlarm(alarm.get());
                 ClassSuspicion.raiseIfShared(context, state.getScope(), state.getMetric());
             }
+            case PAGE -> {
+                state.setFloodLasted(true);
+                saveState();
+                decision.reportAlarm(
+                        Alarm.ofFlood(state.getScope(), state.getMetric(), state.getSuspectedRatio(), 1),
+                        "A flood began on the candidate and has lasted on the old model for 30 minutes. Its cohorts stay there until it ends."
+                                + " The candidate can be the cause, if its harm outlasts a switch.");
+            }
             case LEAVE_ON_OLD_MODEL ->
                 decision.leaveOnOldModel(
                         cohorts,
                         Alarm.ofSuspicion(state.getScope(), state.getMetric(), state.getSuspectedRatio(), 1),
-                        "A flood began on the candidate and has lasted on the old model for 30 minutes, so its cohorts stay there."
+                        "A flood began on the candidate and has lasted on the old model for 30 minutes or more, so its cohorts stay there."
                                 + " The candidate can be the cause, if its harm outlasts a switch.");
             case INCONCLUSIVE, OPEN -> {}
         }
@@ -216,11 +257,11 @@ final class IncidentProbe extends Probe {
     @Override
     boolean yieldsTo(Alarm suspicion) {
         Layout layout = context.layout;
-        if (layout.isDense(suspicion.metric()) || suspicion.isMild()) {
+        if (layout.isDense(suspicion.metric()) || suspicion.isMild() || state.hasSurge()) {
             return false;
         }
         if (suspicion.isFlood()) {
-            return yieldsToFlood(suspicion.metric());
+            return yieldsToFlood(suspicion.metric()) || (yieldsToLocalFloods() && !layout.isPooled(suspicion.scope()));
         }
         if (yieldsToOtherIncidents() && !layout.isAvailability(suspicion.metric())) {
             return true;
@@ -235,8 +276,32 @@ final class IncidentProbe extends Probe {
 
     @Override
     boolean yieldsToFlood(int metric) {
-        return state.getMild()
-                || (metric != state.getMetric() && state.getSuspectedRatio() < Probes.FREEZE_OVERRIDING_RATIO);
+        if (state.hasSurge() || state.getFloodRate() > 0) {
+            // A return can last for hours.
+            return !state.hasSurge() && metric != state.getMetric() && state.getPeriodMillis() == 0;
+        }
+        if (state.getMild() || context.layout.isAvailability(state.getMetric())) {
+            return true;
+        }
+        boolean pooled = context.layout.isPooled(state.getScope());
+        if (metric == state.getMetric()) {
+            // The periods of a small rise are long.
+            return !pooled && state.getSuspectedRatio() < MIN_FLOOD_RATIO;
+        }
+        // The probes of two metrics that both flood would end each other.
+        return state.getSuspectedRatio() < Probes.FREEZE_OVERRIDING_RATIO
+                || (!pooled && streamCohorts().noneMatch(this::isFlooding));
+    }
+
+    @Override
+    boolean yieldsToLocalFloods() {
+        return context.layout.isPooled(state.getScope()) && !state.hasSurge() && state.getFloodRate() == 0;
+    }
+
+    /** Returns whether more than a faulty robot of {@code cohort} floods on the candidate, in the probe's metric. */
+    private boolean isFlooding(int cohort) {
+        return FloodRule.countFloodingRobots(context, cohort, state.getMetric(), true)
+                >= Math.min(2, context.layout.getRobotCount(cohort));
     }
 
     /** A probe of silence also counts the robots that stop in order. The draw keeps the end of a shift from deciding it. */
@@ -276,7 +341,10 @@ final class IncidentProbe extends Probe {
         List<Integer> aged = context.layout.isPooled(state.getScope())
                         && context.stage.getSchedule().isLast()
                         && state.getSuspectedRatio() < RiseAttribution.OVERWHELMING_RATIO
-                ? AgedCohorts.selectCohorts(context, streamCohorts().toArray(), random)
+                ? AgedCohorts.selectCohorts(
+                        context,
+                        streamCohorts().filter(cohort -> !isFlooding(cohort)).toArray(),
+                        random)
                 : List.of();
         if (aged.isEmpty()) {
             return false;
@@ -445,6 +513,10 @@ final class IncidentProbe extends Probe {
      * evidence that takes.
      */
     boolean pointsToCandidate() {
+        if (state.hasSurge() || (state.getFloodRate() > 0 && state.getPeriodMillis() == 0)) {
+            // No period has compared the models since the flood.
+            return true;
+        }
         if (isAwaitingRobots()) {
             // Operators restart robots that a model has stopped. A shutdown that lasts for a day is a weekend or a
             // holiday.

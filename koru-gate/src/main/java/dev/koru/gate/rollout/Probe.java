@@ -86,6 +86,11 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
     /** Returns whether a flood of {@code metric} may take its cohorts from this probe. */
     abstract boolean yieldsToFlood(int metric);
 
+    /** Returns whether a flood of any metric in one cohort or site may take those cohorts from this probe. */
+    boolean yieldsToLocalFloods() {
+        return false;
+    }
+
     /** Returns whether the detectors keep the other incident metrics of its cohorts, and their suspicions may take those from it. */
     boolean yieldsToOtherIncidents() {
         return state.getStartedByStops()

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 
 /** Starts, runs and ends a rollout's probes. A cohort is in one at most. */
 final class Probes {
@@ -89,8 +88,33 @@ final class Probes {
                 .ifPresent(probe -> {
                     assignments.setProbeArm(cohort, Assignments.Arm.OLD);
                     probe.state.addCohorts(cohort);
+                    context.setProbe(cohort, probe);
                     probe.saveState();
                 });
+    }
+
+    /** Ends all other probes without a verdict, and adds their cohorts to {@code target}, on the old model. */
+    void mergeProbes(Probe target, Decision decision) {
+        BitSet joining = new BitSet();
+        layout.streamCohorts().filter(assignments::isProbed).forEach(joining::set);
+        target.streamCohorts().forEach(joining::clear);
+        probes.values().stream().filter(probe -> probe != target).forEach(Probe::deleteState);
+        probes.values().removeIf(probe -> probe != target);
+        waitingCohorts.clear();
+        if (joining.isEmpty()) {
+            return;
+        }
+        joining.stream().forEach(cohort -> {
+            assignments.setProbeArm(cohort, Assignments.Arm.OLD);
+            target.state.addCohorts(cohort);
+        });
+        Map.copyOf(probes).forEach(this::addProbe);
+        target.saveState();
+        decision.addNotice(
+                GateStep.Notice.Kind.KIND_PROBE_STARTED,
+                joining.stream(),
+                Evidence.getDefaultInstance(),
+                "The cohorts of other probes join that of the fleet, on the old model.");
     }
 
     void advanceProbes(Decision decision) {
@@ -203,8 +227,9 @@ final class Probes {
             if (!probe.yieldsTo(suspicion)) {
                 return false;
             }
-            int[] cohorts = probe.removeCohorts(
-                    cohort -> layout.isMember(cohort, suspicion.scope()) && decision.canRedraw(cohort));
+            boolean overridesFreeze = suspicion.isFlood() && suspicion.getRatio() >= FREEZE_OVERRIDING_RATIO;
+            int[] cohorts = probe.removeCohorts(cohort -> layout.isMember(cohort, suspicion.scope())
+                    && (overridesFreeze ? context.hasSwitchesForDraw(cohort) : decision.canRedraw(cohort)));
             Arrays.stream(cohorts).forEach(waitingCohorts::set);
             Arrays.stream(cohorts).forEach(preemptedCohorts::set);
             boolean empty =
@@ -279,9 +304,8 @@ final class Probes {
 
     private void addProbe(int number, Probe probe) {
         probes.put(number, probe);
-        IntPredicate floodMetrics = probe::yieldsToFlood;
         for (int cohort : probe.state.getCohortsList()) {
-            context.preemptingFloodMetrics[cohort] = floodMetrics;
+            context.setProbe(cohort, probe);
             context.stopProbeCohorts.set(cohort, probe.yieldsToOtherIncidents());
         }
     }

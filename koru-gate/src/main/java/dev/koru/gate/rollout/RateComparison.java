@@ -85,6 +85,15 @@ final class RateComparison {
     private static final double MIN_CONFIRMING_EVIDENCE = 4;
     private static final int MIN_CONFIRMING_ROBOT_COUNT = 3;
 
+    // A shock can reach the threshold alone, and some event elsewhere then confirms it by chance. So the other sites
+    // also need this
+    // share of that site's log likelihood ratio, up to this value.
+    private static final double CONFIRMING_SHARE = 1.0 / 3;
+    private static final double MAX_CONFIRMING_EVIDENCE = 8;
+
+    /** A single other canary needs this many, or half of its robots, because an obstruction and one ordinary event give four. */
+    private static final int MIN_LONE_CONFIRMING_ROBOT_COUNT = 5;
+
     private final RolloutContext context;
     private final Layout layout;
     private final int metric;
@@ -279,12 +288,17 @@ final class RateComparison {
     /** Returns whether the canaries of {@code scope} outside {@code site} confirm a rise by {@code ratio}. */
     boolean isConfirmedElsewhere(int scope, int site, double ratio) {
         IntPredicate elsewhere = cohort -> isTestedCanary(cohort, scope) && layout.getSite(cohort) != site;
-        return sumSiteEvidence(elsewhere, ratio) >= MIN_CONFIRMING_EVIDENCE
-                && layout.streamCohorts()
-                                .filter(elsewhere)
+        int[] canaries = layout.streamCohorts().filter(elsewhere).toArray();
+        double minRobotCount = canaries.length == 1
+                ? Math.min(MIN_LONE_CONFIRMING_ROBOT_COUNT, context.observations.getUsualWorkingCount(canaries[0]) / 2)
+                : 0;
+        double siteShare = CONFIRMING_SHARE * computeStrength(site, cohort -> isTestedCanary(cohort, scope));
+        return sumSiteEvidence(elsewhere, ratio)
+                        >= Math.max(MIN_CONFIRMING_EVIDENCE, Math.min(MAX_CONFIRMING_EVIDENCE, siteShare))
+                && Arrays.stream(canaries)
                                 .mapToDouble(this::countAffectedRobots)
                                 .sum()
-                        >= MIN_CONFIRMING_ROBOT_COUNT;
+                        >= Math.max(MIN_CONFIRMING_ROBOT_COUNT, minRobotCount);
     }
 
     /** Returns whether the canaries of {@code site} confirm a large rise without the worst of them. */

@@ -338,8 +338,17 @@ final class RateRule {
             return;
         }
         int worstCanary = comparison.findWorstCanary(test.scope);
-        if (RiseAttribution.hasRiseOnOldModel(context, worstCanary, test.metric)) {
-            testOnset(test, onsetMillis, onsetProbability, filter.and(cohort -> cohort != worstCanary));
+        // A canary with a shock must not confirm the rise of another either.
+        List<Integer> disturbed = Arrays.stream(layout.getMembers(test.scope))
+                .filter(cohort -> cohort == worstCanary
+                        || (filter.test(cohort)
+                                && context.assignments.isProbed(cohort)
+                                && comparison.getObservedCount(cohort) > 0))
+                .filter(cohort -> RiseAttribution.hasRiseOnOldModel(context, cohort, test.metric))
+                .boxed()
+                .toList();
+        if (!disturbed.isEmpty()) {
+            testOnset(test, onsetMillis, onsetProbability, filter.and(cohort -> !disturbed.contains(cohort)));
         } else {
             raiseAlarmOrSuspicion(test, comparison, worstCanary, onsetMillis);
         }

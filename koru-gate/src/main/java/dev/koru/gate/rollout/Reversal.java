@@ -18,6 +18,8 @@ final class Reversal {
         ASSIGN_CANDIDATE,
         ASSIGN_OLD_MODEL,
         HARM,
+        /** A flood has outlasted the switch for long, and the cohorts wait for its end on the old model. */
+        PAGE,
         /** A flood has outlasted the switch for so long that no period could compare the models. */
         LEAVE_ON_OLD_MODEL,
         /** Random periods must decide. */

@@ -13,10 +13,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The state that all rules of one gate share. */
 final class RolloutContext {
@@ -38,8 +40,8 @@ final class RolloutContext {
     final WorkLog workLog;
     final Alarms alarms;
 
-    /** By cohort, the metrics whose flood would take it out of its probe. Meaningless for a cohort that is in none. */
-    final IntPredicate[] preemptingFloodMetrics;
+    /** By cohort, its latest probe. */
+    private final @Nullable Probe[] probesByCohort;
 
     /** The cohorts whose probe {@linkplain Probe#yieldsToOtherIncidents yields to other incidents}. Meaningless for a cohort that is in none. */
     final BitSet stopProbeCohorts = new BitSet();
@@ -61,8 +63,16 @@ final class RolloutContext {
         rawEventLog = new RawEventLog(layout, counts.getTimeMillis());
         workLog = new WorkLog(observations, assignments);
         alarms = new Alarms(observations);
-        preemptingFloodMetrics = new IntPredicate[layout.getCohortCount()];
-        Arrays.fill(preemptingFloodMetrics, (IntPredicate) metric -> false);
+        probesByCohort = new Probe[layout.getCohortCount()];
+    }
+
+    void setProbe(int cohort, Probe probe) {
+        probesByCohort[cohort] = probe;
+    }
+
+    /** Returns the probe that has assigned the arm of {@code cohort}, if it has one. */
+    Optional<Probe> findProbe(int cohort) {
+        return assignments.isProbed(cohort) ? Optional.ofNullable(probesByCohort[cohort]) : Optional.empty();
     }
 
     long getTimeMillis() {
@@ -103,8 +113,13 @@ final class RolloutContext {
         return layout.isPooled(scope)
                 || layout.streamCohorts()
                         .noneMatch(cohort -> assignments.isCanary(cohort)
-                                && assignments.isEligible(cohort)
+                                && (assignments.isEligible(cohort) || hasPromotedFallback(cohort))
                                 && !layout.isMember(cohort, scope));
+    }
+
+    /** Returns whether a later rollout has taken {@code cohort} from the watch. A rollback of the whole rollout would revoke its fallback. */
+    private boolean hasPromotedFallback(int cohort) {
+        return stage.isPromoted() && assignments.isExcluded(cohort) && !assignments.isRevertedByGate(cohort);
     }
 
     IntStream streamEligible(int scope) {

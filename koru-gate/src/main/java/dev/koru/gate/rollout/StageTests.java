@@ -365,8 +365,10 @@ final class StageTests {
     }
 
     private void startSwapPeriod(Decision decision) {
+        boolean awaitsOperator =
+                decision.getConditions().paused() || decision.getConditions().rollbackUnacknowledged();
         // The draw's looks would end, and no swap would replace them.
-        if (decision.getConditions().paused() && !stage.isSwapping()) {
+        if (awaitsOperator && !stage.isSwapping()) {
             return;
         }
         Assignments assignments = context.assignments;
@@ -404,7 +406,7 @@ final class StageTests {
         // A small fleet's periods last hours, in which its idle cohorts may start to work.
         int[] cohorts = Arrays.stream(uncertified)
                 .filter(cohort -> decision.canRedraw(cohort)
-                        && !decision.getConditions().paused()
+                        && !awaitsOperator
                         && (isWorking(cohort) || !stage.getSchedule().isLargeFleet())
                         && !probes.isInProbedScope(cohort))
                 .toArray();

@@ -48,6 +48,10 @@ class FloodReversalTest {
             return fleet;
         }
 
+        boolean isOnCandidate() {
+            return fleet.gate.isOnCandidate(cohortId);
+        }
+
         Trial startHarm(double factor) {
             fleet.setBehavior(multiplyTakeovers(factor, robot -> robot.cohort.id() == cohortId));
             return this;
@@ -162,12 +166,166 @@ class FloodReversalTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"300, 60", "300, 180", "600, 60", "600, 900"})
+    @CsvSource({"300, 60", "300, 180", "600, 60", "600, 900", "3600, 180"})
     void keepsAGoodModelAfterAShockThatFloodsACanary(double factor, int seconds) {
         assertThat(LongStream.range(0, SEED_COUNT)
                         .filter(seed ->
                                 Trial.startStage(seed, 120).isRolledBackByShock(factor, Duration.ofSeconds(seconds))))
                 .isEmpty();
+    }
+
+    /** The shock ends about when the probe takes the robots off the candidate, as harm does. */
+    @ParameterizedTest
+    @CsvSource({"300, 20", "400, 20", "600, 10", "600, 30", "3600, 5"})
+    void keepsAGoodModelAfterAShortShockInACanary(double factor, int seconds) {
+        keepsAGoodModelAfterAShockThatFloodsACanary(factor, seconds);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {150, 300, 600, 900})
+    void keepsAGoodModelThroughPeriodicShocksInACanary(int periodSeconds) {
+        LongStream rolledBackSeeds = LongStream.range(0, SEED_COUNT).filter(seed -> {
+            Trial trial = Trial.startStage(seed, 300);
+            long startMillis = trial.fleet.nowMillis;
+            trial.fleet.gate.setAdvanceAllowed(false);
+            trial.fleet.setBehavior(robot -> robot.takeoverFactor = robot.cohort.id() == trial.cohortId
+                            && (trial.fleet.nowMillis - startMillis) / 1000 % periodSeconds < 20
+                    ? 400
+                    : 1);
+            trial.fleet.runFor(Duration.ofMinutes(45));
+            return !trial.fleet.listRollbacks().isEmpty();
+        });
+
+        assertThat(rolledBackSeeds).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {180, 1200, 2400})
+    void rollsBackAFloodThatNeedsMinutesToBuildUp(int ageSeconds) {
+        for (int seed = 0; seed < 5; seed++) {
+            Trial trial = Trial.startStage(seed, 0);
+            trial.fleet.gate.setAdvanceAllowed(false);
+            int[] robotSeconds = new int[1];
+            int[] modelAges = new int[SimulatedFleet.ROBOTS_PER_COHORT];
+            trial.fleet.setBehavior(robot -> {
+                if (robot.cohort.id() != trial.cohortId) {
+                    return;
+                }
+                int index = robot.robotId % modelAges.length;
+                modelAges[index] = robot.onCandidate ? modelAges[index] + 1 : 0;
+                if (modelAges[index] > ageSeconds) {
+                    robot.takeoverFactor = 1800;
+                    robotSeconds[0]++;
+                }
+            });
+
+            assertThat(trial.fleet.awaitRollback(Duration.ofHours(4)).getCohortIdsList())
+                    .containsExactly(trial.cohortId);
+            assertThat(robotSeconds[0] / SimulatedFleet.ROBOTS_PER_COHORT).isLessThanOrEqualTo(30);
+        }
+    }
+
+    @Test
+    void rollsBackALateFloodIfItsRobotsDoNotObeyTheProbe() {
+        Trial trial = Trial.startStage(1, 120).startHarm(3600);
+        trial.fleet.switchSeconds = 3600;
+
+        trial.fleet.awaitRollback(Duration.ofSeconds(60));
+    }
+
+    @Test
+    void rollsBackAFloodAfterOneReturnIfTheRobotsSwitchOneByOne() {
+        double[] seconds = measureSorted(seed -> {
+            Trial trial = Trial.startStage(seed, 120);
+            trial.fleet.setBehavior(robot -> {
+                if (robot.cohort.id() == trial.cohortId) {
+                    boolean switched = robot.secondsSinceAssignment > 2 + 2 * (robot.robotId % 12);
+                    robot.onCandidate = robot.assignedCandidate == switched;
+                    robot.takeoverFactor = robot.onCandidate ? 1000 : 1;
+                }
+            });
+            return trial.measureExposureSeconds();
+        });
+
+        assertThat(seconds[SEED_COUNT - 1]).isLessThanOrEqualTo(45);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cutOffLeaderOrdersARollbackAfterASavedProbeOnlyIfTheFloodHasEnded(boolean shared) {
+        Trial trial = Trial.startStage(0, 10);
+        SimulatedFleet fleet = (shared ? trial.startShock(3600, false) : trial.startHarm(3600)).fleet;
+
+        assertThat(fleet.runCutOffLeader()).isEqualTo(!shared);
+    }
+
+    @Test
+    void extendsAReturnDuringWhichTheRobotsAreIdle() {
+        Trial trial = Trial.startWatch(1).startHarm(1800);
+        trial.fleet.runUntil(() -> !trial.isOnCandidate(), Duration.ofSeconds(30));
+        assertThat(trial.fleet.runUntil(trial::isOnCandidate, Duration.ofMinutes(10)))
+                .isTrue();
+        trial.fleet.setBehavior(robot -> robot.working &= robot.cohort.id() != trial.cohortId);
+        trial.fleet.runFor(Duration.ofSeconds(70));
+        trial.fleet.setBehavior(robot -> {});
+        trial.fleet.runFor(Duration.ofSeconds(5));
+
+        assertThat(trial.startHarm(1800).measureExposureSeconds()).isLessThanOrEqualTo(10);
+    }
+
+    @Test
+    void continuesTheReversalAfterARestartOfAllControllers() {
+        Trial trial = Trial.startWatch(1).startHarm(1800);
+        trial.fleet.awaitNotice(GateStep.Notice.Kind.KIND_PROBE_STARTED, Duration.ofSeconds(30));
+        trial.fleet.runFor(Duration.ofMinutes(1));
+
+        trial.fleet.gate.failOver();
+
+        assertThat(trial.measureExposureSeconds()).isLessThanOrEqualTo(15);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {600, 1800})
+    void keepsAPromotedModelOffACohortWhoseFloodOutlastsTheSwitchForHours(double factor) {
+        for (int seed = 0; seed < 5; seed++) {
+            Trial trial = Trial.startWatch(seed).startShock(factor, false);
+
+            assertThat(trial.fleet.runUntil(() -> !trial.isOnCandidate(), Duration.ofSeconds(30)))
+                    .isTrue();
+            assertThat(trial.fleet.runUntil(trial::isOnCandidate, Duration.ofHours(3)))
+                    .isFalse();
+            assertThat(trial.fleet.listNotices(GateStep.Notice.Kind.KIND_ALARM))
+                    .anyMatch(notice -> notice.getPage() && notice.getMessage().startsWith("A flood began"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void testsAPromotedModelOnceALastingFloodHasEnded(boolean harmful) {
+        Trial trial = Trial.startWatch(1).startShock(1800, false);
+        trial.fleet.runFor(Duration.ofHours(1));
+        // A mild rise must not end the wait.
+        trial.startShock(15, false).fleet.runFor(Duration.ofMinutes(20));
+
+        trial.startHarm(harmful ? 1800 : 1);
+
+        if (harmful) {
+            assertThat(trial.measureExposureSeconds()).isLessThanOrEqualTo(10);
+        } else {
+            trial.fleet.awaitNotice(GateStep.Notice.Kind.KIND_PROBE_CLEARED, Duration.ofHours(6));
+            trial.fleet.assertNoRollback();
+        }
+    }
+
+    @Test
+    void leavesAFloodingCohortOnTheOldModelWhenTheWatchEnds() {
+        SimulatedFleet fleet = Trial.createFleet(1);
+        fleet.startWatch(createSpec().setWatchMillis(Duration.ofMinutes(13).toMillis()));
+        Trial trial = new Trial(fleet, 7).startHarm(1800);
+
+        assertThat(fleet.runUntil(fleet.gate::hasEnded, Duration.ofMinutes(4))).isTrue();
+
+        assertThat(trial.isOnCandidate()).isFalse();
     }
 
     /** The shock ends about when the probe takes the robots off the candidate. */
@@ -214,32 +372,28 @@ class FloodReversalTest {
         assertAll(() -> assertThat(cleared).isTrue(), fleet::assertNoRollback);
     }
 
-    /** It ends with the probe's switch, as harm does. */
+    /** It begins with the switch to the candidate and ends with the switch back, as harm does. */
     @Test
     @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void keepsAGoodModelAfterAShockOfTenSeconds() {
-        assertShockRollsNothingBack(600, Duration.ofSeconds(10));
-    }
-
-    /** The rate rule can attribute the first second of such a shock to a class that has another canary. */
-    @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void keepsAGoodModelAfterAShockOfAnEventPerRobotAndSecond() {
-        assertShockRollsNothingBack(3600, Duration.ofMinutes(3));
-    }
-
-    /** The probe finds the same flood on both models, and returns the cohort to the candidate. */
-    @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void keepsAPromotedModelOffACohortWhoseFloodOutlastsTheSwitchForHours() {
-        long seconds = Trial.startWatch(1).startShock(1800, false).measureExposureSeconds();
-
-        assertAll(() -> assertThat(seconds).isLessThanOrEqualTo(30));
-    }
-
-    private static void assertShockRollsNothingBack(double factor, Duration duration) {
+    void keepsAGoodModelAfterAShortShockInItsFirstMinute() {
         long[] seeds = LongStream.range(0, SEED_COUNT)
-                .filter(seed -> Trial.startStage(seed, 120).isRolledBackByShock(factor, duration))
+                .filter(seed -> Trial.startStage(seed, 20).isRolledBackByShock(600, Duration.ofSeconds(10)))
+                .toArray();
+
+        assertAll(() -> assertThat(seeds).isEmpty());
+    }
+
+    /** The rate rule takes a rise of two canaries at different sites for harm. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void keepsAGoodModelAfterStrongShocksInTwoCanariesAtOnce() {
+        long[] seeds = LongStream.range(0, SEED_COUNT)
+                .filter(seed -> {
+                    SimulatedFleet fleet = Trial.startStage(seed, 120).fleet;
+                    List<Integer> shockedIds = fleet.listCandidateCohortIds().subList(0, 2);
+                    fleet.setBehavior(robot -> robot.takeoverFactor = shockedIds.contains(robot.cohort.id()) ? 30 : 1);
+                    return fleet.runUntil(() -> !fleet.listRollbacks().isEmpty(), Duration.ofMinutes(10));
+                })
                 .toArray();
 
         assertAll(() -> assertThat(seeds).isEmpty());

@@ -3,15 +3,20 @@ package dev.koru.gate.rollout;
 import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static dev.koru.gate.rollout.SimulatedFleet.multiplyTakeovers;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.gate.count.FleetCounts;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A promoted model on 864 robots, whose takeovers jump at every site. */
 class GrossHarmConfirmationTest {
@@ -32,6 +37,112 @@ class GrossHarmConfirmationTest {
         fleet.setBehavior(robot -> {});
         fleet.runFor(Duration.ofMinutes(30));
         fleet.assertNoRollback();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30, 600", "60, 30", "60, 600", "900, 3600"})
+    void keepsAGoodModelThroughAnOverwhelmingSurge(double factor, int seconds) {
+        fleet.setBehavior(robot -> robot.takeoverFactor = factor);
+        fleet.runFor(Duration.ofSeconds(seconds));
+        assertThat(fleet.listCandidateCohortIds()).isEmpty();
+
+        fleet.setBehavior(robot -> {});
+        fleet.runFor(Duration.ofMinutes(30));
+
+        fleet.assertNoRollback();
+        assertThat(fleet.listCandidateCohortIds()).hasSize(72);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, 60, false", "60, 3600, false", "900, 600, false", "60, 600, true"})
+    void returnsAFewCohortsOnceToOverwhelmingHarmThatOutlastsTheSwitch(
+            double factor, int carryOverSeconds, boolean restartsControllers) {
+        startHarm(factor, carryOverSeconds);
+        if (restartsControllers) {
+            fleet.gate.failOver();
+        }
+
+        assertThat(fleet.runUntil(
+                        () -> !fleet.listCandidateCohortIds().isEmpty(), Duration.ofSeconds(carryOverSeconds + 300)))
+                .isTrue();
+
+        assertThat(fleet.listCandidateCohortIds()).hasSize(4);
+        assertThat(fleet.awaitRollback(Duration.ofSeconds(10)).getCohortIdsList())
+                .isEmpty();
+    }
+
+    @Test
+    void takesTheCohortsOfOtherProbesOffOverwhelmingHarm() {
+        fleet.setBehavior(robot -> robot.takeoverFactor = robot.cohort.siteId() == 0 ? 8 : 1);
+        fleet.awaitNotice(GateStep.Notice.Kind.KIND_PROBE_STARTED, Duration.ofMinutes(10));
+        fleet.runFor(Duration.ofSeconds(40));
+        assertThat(fleet.listCandidateCohortIds()).anyMatch(id -> id < SimulatedFleet.COHORTS_PER_SITE);
+
+        startHarm(60, 600);
+
+        assertThat(fleet.runUntil(() -> !fleet.listCandidateCohortIds().isEmpty(), Duration.ofMinutes(10)))
+                .isFalse();
+    }
+
+    /** It ends with the probe's switch, as harm does. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void keepsAGoodModelAfterASurgeOfFiveSeconds() {
+        fleet.setBehavior(robot -> robot.takeoverFactor = 60);
+        fleet.runFor(Duration.ofSeconds(5));
+        fleet.setBehavior(robot -> {});
+        fleet.runFor(Duration.ofMinutes(1));
+
+        assertAll(fleet::assertNoRollback);
+    }
+
+    /** No return of a minute shows harm that also needs time to build up. */
+    @Test
+    void rollsBackTheSecondOverwhelmingRiseAtOnce() {
+        startHarm(60, 120);
+        fleet.runFor(Duration.ofMinutes(2));
+        fleet.setBehavior(robot -> {});
+        fleet.runFor(Duration.ofMinutes(30));
+        fleet.assertNoRollback();
+
+        fleet.setBehavior(robot -> robot.takeoverFactor = 60);
+
+        assertThat(fleet.awaitRollback(CUT_TIMEOUT).getCohortIdsList()).isEmpty();
+    }
+
+    @Test
+    void rollsBackAnOverwhelmingRiseThatLastsForADay() {
+        startHarm(60, 200_000);
+
+        assertThat(fleet.runUntil(() -> !fleet.listCandidateCohortIds().isEmpty(), Duration.ofMinutes(5)))
+                .isFalse();
+
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_ALARM)).anyMatch(GateStep.Notice::getPage);
+        fleet.nowMillis += Duration.ofDays(1).toMillis();
+        assertThat(fleet.awaitRollback(CUT_TIMEOUT).getCohortIdsList()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void keepsAGoodModelIfAPartitionIsStaleAtTheEndOfTheMinute(int freshPartitionId) {
+        fleet.setBehavior(robot -> robot.takeoverFactor = 12);
+        fleet.runFor(Duration.ofSeconds(55));
+
+        fleet.gate.setConditions(new Conditions(6000, true, false, false, Set.of(), Set.of(freshPartitionId)));
+        fleet.runFor(Duration.ofSeconds(20));
+
+        fleet.assertNoRollback();
+    }
+
+    @Test
+    void rollsBackIfNoDataFollowsTheSwitch() {
+        startHarm(15, 0);
+
+        fleet.stalled = true;
+        fleet.gate.setConditions(new Conditions(Long.MAX_VALUE, true, false, false, Set.of()));
+
+        assertThat(fleet.awaitRollback(Duration.ofSeconds(65)).getCohortIdsList())
+                .isEmpty();
     }
 
     @ParameterizedTest
@@ -73,6 +184,19 @@ class GrossHarmConfirmationTest {
         assertThat(rolledBack).isEqualTo(!shared);
     }
 
+    @ParameterizedTest
+    @CsvSource({"14, true, 2, false", "60, true, 2, false", "14, false, 2, true", "14, false, 3600, true"})
+    void cutOffLeaderOrdersARollbackAfterASavedProbeOnlyOnEvidence(
+            double factor, boolean shared, int switchSeconds, boolean expectsOrder) {
+        fleet.switchSeconds = switchSeconds;
+        fleet.setBehavior(robot -> {
+            robot.working = true;
+            robot.takeoverFactor = shared || robot.onCandidate ? factor : 1;
+        });
+
+        assertThat(fleet.runCutOffLeader()).isEqualTo(expectsOrder);
+    }
+
     @Test
     void rollsBackIfNoRobotObeysTheProbe() {
         fleet.switchSeconds = 3600;
@@ -102,5 +226,13 @@ class GrossHarmConfirmationTest {
         assertThat(leader.listRollbacks(fleet.nowMillis + 100)).isEmpty();
         leader.observe(fleet.nowMillis + 1500);
         assertThat(leader.listRollbacks(fleet.nowMillis + 500)).isNotEmpty();
+    }
+
+    /** Returns once every cohort has left the candidate. */
+    private void startHarm(double factor, int carryOverSeconds) {
+        fleet.setBehavior(robot -> robot.takeoverFactor =
+                robot.onCandidate || robot.secondsSinceAssignment < carryOverSeconds ? factor : 1);
+        assertThat(fleet.runUntil(() -> fleet.listCandidateCohortIds().isEmpty(), CUT_TIMEOUT))
+                .isTrue();
     }
 }

@@ -2,6 +2,7 @@ package dev.koru.gate.rollout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.gate.count.FleetCounts;
 import dev.koru.gate.count.PartitionCounter;
 import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.history.FleetHistory;
@@ -139,6 +140,36 @@ final class SimulatedFleet {
             steps.add(gate.forceAdvance());
         }
         runFor(Duration.ofMinutes(10));
+    }
+
+    /**
+     * Runs the fleet with a second gate, which decides and adopts the saved steps until a probe has started. It then only observes for
+     * two minutes, as a leader without a majority does. Returns whether it would order a rollback then.
+     */
+    boolean runCutOffLeader() {
+        FleetCounts counts = new FleetCounts();
+        counts.applyUpdate(0, gate.getSummaries().createUpdate(0), nowMillis);
+        try (Gate leader = new Gate(gate.getPlan(), counts, nowMillis)) {
+            leader.restore(gate.getSaved(), nowMillis);
+            leader.observe(nowMillis);
+            for (int second = 0; second < 120; second++) {
+                boolean cutOff =
+                        !listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED).isEmpty();
+                runFor(Duration.ofSeconds(1));
+                counts.applyUpdate(0, gate.getSummaries().createUpdate(0), nowMillis);
+                if (cutOff) {
+                    leader.observe(nowMillis);
+                    if (!leader.listRollbacks(nowMillis + 1).isEmpty()) {
+                        return true;
+                    }
+                } else {
+                    leader.decide(nowMillis, gate.getConditions(), 1);
+                    leader.restore(gate.getSaved(), nowMillis);
+                }
+            }
+        }
+        assertThat(listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED)).isNotEmpty();
+        return false;
     }
 
     void runFor(Duration duration) {

@@ -323,6 +323,17 @@ class UntestedStageTest {
     }
 
     @Test
+    void startsNoSwapWhileARollbackIsUnacknowledged() {
+        fleet.start(createSpec(0.5));
+        fleet.gate.setConditions(new Conditions(0, true, false, true, Set.of()));
+        fleet.runFor(Duration.ofHours(3));
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_SWAP_STARTED)).isEmpty();
+
+        fleet.gate.acknowledgeRollbacks();
+        fleet.awaitPromotion(Duration.ofHours(30));
+    }
+
+    @Test
     void readsTheFirstCountsAfterARestartBeforeItPassesAStage() {
         fleet.start(createStagedSpec(createStage(0.25)));
         int lostId = fleet.listCandidateCohortIds().get(0);

@@ -12,6 +12,7 @@ import dev.koru.protocol.wire.GateStep;
 import dev.koru.protocol.wire.GateStep.Notice.Kind;
 import dev.koru.protocol.wire.Scope;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -72,6 +73,18 @@ class WatchEscapesTest {
 
         assertThat(fleet.listNotices(Kind.KIND_ALARM))
                 .anyMatch(notice -> notice.getMessage().contains("silent for 10 minutes"));
+    }
+
+    @Test
+    void rollsBackOnlyTheHarmedSiteAfterLaterRolloutsHaveTakenTheOthers() {
+        BitSet others = new BitSet();
+        others.set(0, 36);
+        SITE_COHORT_IDS.forEach(others::clear);
+        fleet.gate.setExcludedCohorts(others);
+
+        fleet.setBehavior(multiplyTakeovers(20));
+
+        assertThat(fleet.awaitRollback(Duration.ofHours(2)).getCohortIdsList()).isEqualTo(SITE_COHORT_IDS);
     }
 
     /** An import must not count the events of a window without its working time. */

@@ -99,12 +99,6 @@ class GateKnownIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void surgeAfterThePromotionRollsBackAtMostOnePercent() {
-        assertRareFalseRollbacks("fleet-surge");
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void undeclaredBadFirstMinuteRollsBackAtMostOnePercent() {
         assertAtMostTrials(
                 TRIAL_COUNT / 100,
@@ -146,10 +140,6 @@ class GateKnownIssuesTest {
 
     private static void assertTimelyRevert(String scenarioName) {
         assertAtMostTrials(0, scenarioName, result -> getHarm(result).revertSeconds() > 30);
-    }
-
-    private static void assertRareFalseRollbacks(String scenarioName) {
-        assertAtMostTrials(TRIAL_COUNT / 100, scenarioName, TrialResult::hasFalseRollback);
     }
 
     private static void assertAtMostTrials(int maxCount, String scenarioName, Predicate<TrialResult> violation) {

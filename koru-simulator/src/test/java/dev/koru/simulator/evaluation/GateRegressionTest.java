@@ -19,6 +19,11 @@ class GateRegressionTest {
     }
 
     @Test
+    void overwhelmingSurgeAfterThePromotionRollsBackAtMostOnePercent() {
+        assertRareFalseRollbacks("overwhelming-surge");
+    }
+
+    @Test
     void tenfoldHarmInAQuietCohortRarelyEscapes() {
         assertAtMostEscapes("quiet-cohort-x10", 24, 3);
     }
