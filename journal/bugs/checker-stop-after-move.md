@@ -10,4 +10,7 @@
 
 **A second form.** In seed 303746, the moved robot stored a model that the new cohort had forgotten, because its history has only 8. The checker now knows that limit, and counts only the cohort's own promotions and those before its first decision.
 
+**A third form.** In seed 504788, the new cohort had been imported during a rollout, and so never got its model. The checker took every promotion for one of all cohorts. If a promotion omits the cohort,
+and the directive lists the whole history without that model, the model is now unusable.
+
 **Test.** `DecidedModelsTest.acceptsAStopOnlyIfARecentMoveLeftNoUsableModel`.

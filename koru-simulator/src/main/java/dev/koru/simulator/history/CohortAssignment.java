@@ -18,6 +18,7 @@ final class CohortAssignment {
     /** The promotions of other cohorts. A cohort that no decision has listed may be imported later, and then copies a history. */
     private final Set<Long> foreignModelIds = new HashSet<>();
 
+    private final Set<Long> ownPromotedModelIds = new HashSet<>();
     private final Set<Long> withdrawnModelIds = new HashSet<>();
     private final Set<Long> probedModelIds = new HashSet<>();
     private boolean wasListed;
@@ -56,6 +57,11 @@ final class CohortAssignment {
         return (modelId == installedModelId || isPromoted(modelId)) && laterCount < HISTORY_LENGTH;
     }
 
+    /** Returns whether the promotion of the model omits the cohort, which then has it only if an import has copied it. */
+    boolean isPromotedOnlyElsewhere(long modelId) {
+        return promotedModelIds.contains(modelId) && !ownPromotedModelIds.contains(modelId);
+    }
+
     /** Returns whether both models are promoted in the cohort, and {@code successorId} later than {@code modelId}. */
     boolean isSuperseded(long modelId, long successorId) {
         return isPromoted(modelId)
@@ -90,6 +96,7 @@ final class CohortAssignment {
                 canaryModelId = modelId;
                 withdrawnModelIds.remove(modelId);
             }
+            case PROMOTE -> ownPromotedModelIds.add(modelId);
             case DRAW -> drawnModelId = modelId;
             case PROBE_START -> probedModelIds.add(modelId);
             case PROBE_CLEAR, PROBE_UNDECIDED -> probedModelIds.remove(modelId);

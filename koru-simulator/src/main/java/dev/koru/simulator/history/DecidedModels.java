@@ -108,6 +108,9 @@ record DecidedModels(History history, DecisionLog log, Bounds bounds) implements
         }
         storedModelIds.removeAll(revokedModelIds);
         CohortAssignment assignment = log.getAssignment(newest.getCohortId(), DecisionLog.getStamp(newest));
+        ReceivedDirective last = newest;
+        storedModelIds.removeIf(
+                modelId -> assignment.isPromotedOnlyElsewhere(modelId) && isAbsentFromHistory(last, modelId));
         return moveMillis >= timeMillis - bounds.revertMillis()
                 && (revokedModelIds.contains(runningModelId) || revokedModelIds.contains(formerKnownGoodId))
                 && storedModelIds.stream()
@@ -158,6 +161,13 @@ record DecidedModels(History history, DecisionLog log, Bounds bounds) implements
                                 .formatted(robot.getName(), modelId, timeMillis));
             }
         }
+    }
+
+    /** A directive with fewer than two fallbacks lists its cohort's whole history. */
+    private static boolean isAbsentFromHistory(ReceivedDirective directive, long modelId) {
+        return directive.getFallbackModelIdsCount() < 2
+                && modelId != directive.getKnownGoodModelId()
+                && !directive.getFallbackModelIdsList().contains(modelId);
     }
 
     private static boolean namesModel(ReceivedDirective directive, long modelId) {

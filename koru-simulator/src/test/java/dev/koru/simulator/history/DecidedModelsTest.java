@@ -7,6 +7,7 @@ import static dev.koru.simulator.history.HistoryFixture.createDirective;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.rollout.DecisionKind;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -161,6 +162,26 @@ class DecidedModelsTest {
         history.addEvent(10_000)
                 .setDirective(
                         createDirective(1, 30, 0).setCohortId(COHORT_ID + 1).addRevokedModelIds(CANDIDATE));
+        history.switchModel(10_000, 0);
+
+        assertThat(history.findBrokenRules().contains(Rule.ROBOT_STOPPED)).isEqualTo(isViolation);
+    }
+
+    /** Cohort 8 may have been imported before or after a promotion that omits it. */
+    @ParameterizedTest
+    @CsvSource({"7, 0x60, 0, false", "8, 0x60, 0, true", "7, 0x50, 0, true", "7, 0x60, 2, true"})
+    void acceptsAStopAfterAMoveIfTheNewCohortHasNotCopiedTheStoredFallback(
+            int promotedCohortId, long knownGoodModelId, int fallbackCount, boolean isViolation) {
+        history.saveDecision(500, DecisionKind.PROMOTE, 1, 11, promotedCohortId, 0x50);
+        history.addEvent(1_000)
+                .setDirective(
+                        createDirective(1, 12, 0).setKnownGoodModelId(CANDIDATE).addFallbackModelIds(0x50));
+        history.addEvent(10_000)
+                .setDirective(createDirective(1, 30, 0)
+                        .setCohortId(COHORT_ID + 1)
+                        .setKnownGoodModelId(knownGoodModelId)
+                        .addAllFallbackModelIds(List.of(0x61L, 0x62L).subList(0, fallbackCount))
+                        .addRevokedModelIds(CANDIDATE));
         history.switchModel(10_000, 0);
 
         assertThat(history.findBrokenRules().contains(Rule.ROBOT_STOPPED)).isEqualTo(isViolation);
