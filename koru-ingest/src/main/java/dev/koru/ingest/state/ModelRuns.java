@@ -177,6 +177,18 @@ final class ModelRuns {
         restoreLaterReports(lastSeconds, modelId, cohortId);
     }
 
+    /**
+     * The rule of feature level 6 for reports that have the model of the robot's latest status. A short run of another model,
+     * which only its reports showed, must not remain the last one, because prompt reports add no further evidence.
+     */
+    void restoreRunningModel(long lastSeconds, long modelId, int cohortId) {
+        Run last = runs.get(runs.size() - 1);
+        if (last.kind == Kind.OBSERVED && last.modelId != modelId && last.lastSeconds <= lastSeconds + 1) {
+            long seconds = Math.max(lastSeconds, last.lastSeconds);
+            runs.add(new Run(modelId, cohortId, seconds, seconds).withKind(Kind.RESUMED));
+        }
+    }
+
     private void insertReports(long firstSeconds, long lastSeconds, long modelId, int cohortId) {
         int index = findRunIndex(firstSeconds);
         boolean overlapsSwitch = hasModel(index - 1, modelId)

@@ -15,6 +15,7 @@ import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportCounts;
+import dev.koru.protocol.wire.RobotStatus;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -305,6 +306,14 @@ final class ReportApplier {
                         robot.findCohortIdAt(state.toEpochMillis(firstMillis)),
                         state.hasFifthLevel()))
                 : robot.timeline.withPastModel(firstSeconds, modelId);
+        RobotStatus status = robot.getStatus();
+        if (state.hasSixthLevel()
+                && status != null
+                && status.getRunningModelId() == modelId
+                && robotRows.isCurrentBoot(slots[row], columns.getLong(row, ReportColumn.BOOT_ID))) {
+            corrected = corrected.withRuns(runs -> runs.restoreRunningModel(
+                    state.toEpochSeconds(lastMillis), modelId, robot.findCohortIdAt(state.toEpochMillis(lastMillis))));
+        }
         if (!corrected.equals(robot.timeline)) {
             state.robots.getRobotForChange(slots[row]).timeline = corrected;
         }

@@ -516,6 +516,49 @@ class ModelTimelineTest {
         assertThat(incidentMillis).extracting(this::findIncidentModelId).containsExactly(CANDIDATE, CANDIDATE, GOOD);
     }
 
+    /** A run of the old model is too short for a status. Its one report and the candidate's first one end at the given times. */
+    @ParameterizedTest
+    @CsvSource({
+        "20100, 20300, false",
+        "20100, 20300, true",
+        "20900, 21100, false",
+        "20900, 21100, true",
+        "21010, 20990, false",
+        "19900, 20100, false",
+        "19900, 20100, true"
+    })
+    void runWithoutAStatusDoesNotEndTheModelOfTheLatestStatus(int oldMillis, int newMillis, boolean newestFirst) {
+        sendStatusAt(10_000, 0, GOOD);
+        sendStatusAt(newMillis, CANDIDATE, GOOD);
+        partition.clockMillis = 21_200;
+
+        if (newestFirst) {
+            sendReport(CANDIDATE, 2, newMillis);
+        }
+        sendReport(GOOD, 1, oldMillis);
+        for (int index = newestFirst ? 1 : 0; index < 10; index++) {
+            partition.clockMillis = 21_200 + 1000L * index;
+            sendReport(CANDIDATE, 2 + index, newMillis + 1000 * index);
+        }
+
+        assertThat(List.of(22_000, 30_000))
+                .extracting(this::findIncidentModelId)
+                .containsOnly(CANDIDATE);
+    }
+
+    /** The collision that ended the candidate is reported under it, after the status of the old model. */
+    @Test
+    void reportOfACrashedModelDoesNotEndTheModelOfTheLatestStatus() {
+        sendStatusAt(10_000, CANDIDATE, GOOD);
+        sendStatusAt(20_000, GOOD, GOOD);
+        partition.clockMillis = 22_000;
+
+        sendReport(CANDIDATE, 1, 21_000);
+        sendReport(GOOD, 2, 22_000);
+
+        assertThat(findIncidentModelId(30_000)).isEqualTo(GOOD);
+    }
+
     @Test
     void keepsTheLastChanges() {
         for (int index = 1; index <= 200; index++) {
@@ -546,6 +589,12 @@ class ModelTimelineTest {
                                 .setSequence(statusSequence)
                                 .setRunningModelId(modelId)
                                 .setKnownGoodModelId(knownGoodModelId)));
+    }
+
+    private void sendReport(long modelId, int sequence, int endMillis) {
+        ReportRow.Builder frame = TestFleet.createReportFrame(0, sequence, 1);
+        frame.getBlockBuilder().setModelId(modelId).setAgeMillis(partition.clockMillis - endMillis);
+        partition.applyReports(frame);
     }
 
     private long findIncidentModelId(int incidentMillis) {
