@@ -1,5 +1,9 @@
 package dev.koru.controller;
 
+import java.util.function.IntUnaryOperator;
+import dev.koru.controller.testing.Inventories;
+import dev.koru.api.rollout.DecisionKind;
+import dev.koru.api.rollout.Decision;
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -347,6 +351,13 @@ class ControllerRestoreTest {
         cluster.runSeconds(60);
 
         setBaseline("v2");
+        cluster.runSeconds(60);
+        if (isHistoryLost) {
+            assertThat(cluster.call(api -> api.rollouts().explainRollout("restored-1"))
+                            .reasons())
+                    .anyMatch(reason -> reason.contains("report history"));
+            cluster.importHistory(cohortId -> 1);
+        }
         cluster.runSeconds(600);
 
         assertThat(cluster.awaitView().rollouts().getRolloutsCount()).isOne();
@@ -361,6 +372,53 @@ class ControllerRestoreTest {
         assertThat(cluster.call(api -> api.rollouts().getStatus("restored-1")).state())
                 .isEqualTo(RolloutState.ROLLED_BACK);
         assertThat(IntStream.range(0, 40)).allMatch(cohortId -> isRunning(cohortId, "v1"));
+    }
+
+    @Test
+    void watchAfterARebuildKeepsAGoodModelWhoseRateIsFarAboveTheDefault() throws IOException {
+        rebuildWithLostPromotion();
+        cluster.getEdge().setTakeoverFactors(cohortId -> 20);
+
+        setBaseline("v2");
+        cluster.runSeconds(300);
+        cluster.importHistory(cohortId -> 20);
+        cluster.runSeconds(300);
+
+        assertThat(cluster.listDecisions())
+                .extracting(Decision::kind)
+                .containsExactly(DecisionKind.START, DecisionKind.PROMOTE);
+    }
+
+    @Test
+    void cohortsOfALaterBaselineAreWatchedAgainstTheirOwnHistory() throws IOException {
+        rebuildWithLostPromotion();
+        IntUnaryOperator usualFactors = cohortId -> cohortId < Inventories.COHORTS_PER_SITE ? 1 : 20;
+        cluster.importHistory(usualFactors);
+        cluster.getEdge().setTakeoverFactors(usualFactors::applyAsInt);
+        Selector firstSite = new Selector(List.of("site-0"), List.of(), List.of());
+        cluster.mutate((api, context) -> api.models().setBaseline(context, "v2", BaselineRequest.of(firstSite, true)));
+        cluster.runSeconds(30);
+
+        setBaseline("v2");
+        cluster.runSeconds(600);
+
+        assertThat(cluster.listDecisions())
+                .extracting(Decision::kind)
+                .containsExactly(DecisionKind.START, DecisionKind.PROMOTE);
+        cluster.getEdge().setTakeoverFactors(cohortId -> usualFactors.applyAsInt(cohortId) * (isRunning(cohortId, "v2") ? 20 : 1));
+        cluster.runUntil(() -> cluster.awaitView().rollouts().getRolloutsCount() == 0);
+        assertThat(IntStream.range(0, 40)).allMatch(cohortId -> isRunning(cohortId, "v1"));
+    }
+
+    private void rebuildWithLostPromotion() throws IOException {
+        byte[] backup = createBackup();
+        promoteRelease();
+        cluster.getMachine("c1").kill();
+        cluster.getMachine("c1").getDisk().wipe();
+        restoreBackup("c1", backup);
+        cluster.replaceEdge();
+        cluster.startController("c1");
+        cluster.runSeconds(10);
     }
 
     @ParameterizedTest

@@ -1,5 +1,8 @@
 package dev.koru.controller.gate;
 
+import java.util.BitSet;
+import dev.koru.controller.state.Cohorts;
+import dev.koru.gate.proto.CohortDay;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.Command;
@@ -32,10 +35,17 @@ public final class RolloutAdopter {
     private static final Logger LOG = LoggerFactory.getLogger(RolloutAdopter.class);
     private static final Duration REVIEW_PERIOD = Duration.ofSeconds(1);
 
+    /** A reconstructed rollout can wait hours for its history, and each review reads that of every partition. */
+    private static final Duration HISTORY_POLL_PERIOD = Duration.ofSeconds(10);
+
+    private static final Duration MIN_WORKING_TIME = Duration.ofHours(4);
+    private static final int MIN_DAY_COUNT = 3;
+
     private final Replica replica;
     private final PartitionCaller partitions;
     private final Executor worker;
     private CompletableFuture<?> pendingAdoption = CompletableFuture.allOf();
+    private long nextReviewMillis = Long.MIN_VALUE;
 
     public RolloutAdopter(Replica replica, PartitionCaller partitions, Executor worker) {
         this.replica = replica;
@@ -49,7 +59,8 @@ public final class RolloutAdopter {
     }
 
     private void adoptRollouts() {
-        if (!replica.canAppend() || !pendingAdoption.isDone()) {
+        long nowMillis = replica.getEventLoop().getTimeMillis();
+        if (!replica.canAppend() || !pendingAdoption.isDone() || nowMillis < nextReviewMillis) {
             return;
         }
         ControllerState state = replica.getState();
@@ -59,9 +70,13 @@ public final class RolloutAdopter {
         if (rollouts.isEmpty()) {
             return;
         }
+        if (rollouts.stream().allMatch(RolloutRecord::getReconstructed)) {
+            nextReviewMillis = nowMillis + HISTORY_POLL_PERIOD.toMillis();
+        }
         pendingAdoption = GatePlans.fetchHistory(partitions, state, worker)
                 .thenApplyAsync(
                         history -> rollouts.stream()
+                                .filter(rollout -> !rollout.getReconstructed() || hasHistory(state, rollout, history))
                                 .map(rollout -> createCommand(state, rollout, history))
                                 .toList(),
                         worker)
@@ -74,6 +89,23 @@ public final class RolloutAdopter {
                         LOG.warn("Cannot plan the monitored rollouts yet: {}", failure.getMessage());
                     }
                 });
+    }
+
+    /**
+     * Returns whether the cohorts of most target robots have a history. A watch has no controls from which to learn the rates,
+     * so without one it would take any rate above the default for harm.
+     */
+    private static boolean hasHistory(ControllerState state, RolloutRecord rollout, FleetHistory history) {
+        BitSet targets = Rollouts.getTargetCohorts(rollout);
+        BitSet covered = Cohorts.toSet(targets.stream().filter(cohortId -> {
+            List<CohortDay> days = history.getDays(cohortId);
+            return days.size() >= MIN_DAY_COUNT
+                    || days.stream().mapToDouble(CohortDay::getWorkingSeconds).sum()
+                            >= (double) MIN_WORKING_TIME.toSeconds()
+                                    * state.getInventory().getCohortRobotCounts(cohortId);
+        }));
+        return 2L * Cohorts.countRobots(state.getInventory(), covered)
+                > Cohorts.countRobots(state.getInventory(), targets);
     }
 
     /** Omits what applies only before the promotion, and the metrics that the restore has erased. */

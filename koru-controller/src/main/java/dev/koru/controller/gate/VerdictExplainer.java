@@ -64,7 +64,10 @@ final class VerdictExplainer {
         Optional<List<GateHold>> holds = gate.callGate(open -> open.listHolds(nowMillis, gate.getConditions()));
         List<String> reasons = new ArrayList<>(
                 holds.map(listed -> listed.stream().map(this::describeHold).toList())
-                        .orElse(List.of("The gate is loading its plan.")));
+                        .orElse(List.of(
+                                rollout.getReconstructed() && !gate.hasPlan()
+                                        ? "The watch judges nothing until most of its robots have four hours of report history. To supply that, run: koru fleet import-history FILE"
+                                        : "The gate is loading its plan.")));
         // Like an approval, a freeze window is no verdict on the model, and has an option of its own.
         Explanation.Verdict verdict =
                 holds.filter(listed -> listed.stream().allMatch(hold -> hold.getKind() == GateHold.Kind.KIND_FREEZE))

@@ -51,7 +51,9 @@ final class ReconstructedRollouts {
         groupBySummary(state, digest, declared).forEach((summary, cohortIds) -> {
             long rolloutId = summary.getSpec().getWatchSeconds() == 0
                     ? 0
-                    : findWatch(state, summary).orElseGet(() -> addRollout(transaction, summary, cohortIds));
+                    : findWatch(state, summary)
+                            .map(watch -> extendWatch(state, watch, cohortIds))
+                            .orElseGet(() -> addRollout(transaction, summary, cohortIds));
             LostPromotions.setPromotingRollout(state, cohortIds, digest, rolloutId);
         });
     }
@@ -119,15 +121,29 @@ final class ReconstructedRollouts {
                 .build();
     }
 
-    /** Finds the watch that an earlier baseline of other cohorts has started. Further cohorts join it as copies. */
-    private static Optional<Long> findWatch(ControllerState.Builder state, RolloutSummary summary) {
+    /** Finds the watch that an earlier baseline of other cohorts has started. */
+    private static Optional<RolloutRecord> findWatch(ControllerState.Builder state, RolloutSummary summary) {
         return state.getRolloutsList().stream()
                 .filter(rollout -> rollout.getReconstructed()
                         && Rollouts.isWatched(rollout)
                         && Rollouts.hasModel(rollout, summary.getDigest())
                         && rollout.getSpec().equals(nameSpec(summary, rollout.getName(), rollout.getModel())))
-                .map(RolloutRecord::getId)
                 .findFirst();
+    }
+
+    /** Adds {@code cohortIds} and discards the plan, in which they would have no history. Returns the rollout's id. */
+    private static long extendWatch(ControllerState.Builder state, RolloutRecord watch, BitSet cohortIds) {
+        RolloutRecord.Builder extended = watch.toBuilder();
+        GateStepControl.endMonitoring(extended);
+        WatchCopies.addCopies(extended, Cohorts.toList(cohortIds));
+        state.setRollouts(
+                Rollouts.getIndex(state, Rollouts.formatId(watch)),
+                extended.setWatchEndEpochMillis(watch.getWatchEndEpochMillis())
+                        // This rejects the steps that were computed from the earlier plan.
+                        .setGateStepCount(watch.getGateStepCount() + 1)
+                        .setCanaryRobotCount(
+                                Cohorts.countRobots(state.getInventory(), Rollouts.getCanaryCohorts(extended))));
+        return watch.getId();
     }
 
     /** Returns the id of the new rollout. */

@@ -1,5 +1,6 @@
 package dev.koru.controller.testing;
 
+import java.util.function.IntUnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.ApiException;
@@ -114,8 +115,14 @@ public final class ControllerCluster {
         cluster.registerModel("v1", true);
         cluster.registerModel("v2", false);
         cluster.awaitView();
+        cluster.importHistory(cohortId -> 1);
+        return cluster;
+    }
+
+    /** Imports a week in which each cohort's takeovers had a multiple of the edge node's usual rate. */
+    public void importHistory(IntUnaryOperator takeoverFactors) {
         List<HistoryRow> history = new ArrayList<>();
-        for (Cohort cohort : cluster.call(api -> api.fleet().listCohorts())) {
+        for (Cohort cohort : call(api -> api.fleet().listCohorts())) {
             long workingSeconds = cohort.robotCount() * 86_400L;
             long count = EdgeNode.countExpectedEvents(workingSeconds);
             IntStream.range(0, 7)
@@ -126,10 +133,9 @@ public final class ControllerCluster {
                             Instant.ofEpochSecond(day * 86_400L),
                             86_400,
                             workingSeconds,
-                            new EventCounts(count, count, count, count, 0))));
+                            new EventCounts(takeoverFactors.applyAsInt(cohort.id()) * count, count, count, count, 0))));
         }
-        cluster.mutate((api, context) -> api.reports().importHistory(context, history));
-        return cluster;
+        mutate((api, context) -> api.reports().importHistory(context, history));
     }
 
     public static NodeSpec createNodeSpec(String name) {
