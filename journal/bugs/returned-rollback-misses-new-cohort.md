@@ -7,11 +7,12 @@ A robot of that cohort, which had been offline, reconnected and kept the model.
 
 **Cause.** The order of a whole rollout lists no cohorts, so nothing was deferred for those that the inventory lacked. A cohort of a new class copies no other.
 
-**Fix.** A new cohort starts with the revocation of each model that all others have revoked or got from another decision, if the state has no rollback that explains it. That is the result of importing first.
+**Fix.** The state keeps the model of such an order until another rollout of it starts. A new cohort that copies no other starts with its revocation, as if the import had come first.
 
-**Failed attempt.** The first version included baselines. After the lost rollback of a downgrade, it stopped every new robot whose installed model was the fleet's first.
+**Failed attempts.** Two versions inferred the rollback from the other cohorts' revocations. After the lost rollback of a downgrade, the first stopped every new robot whose installed model was the fleet's first.
+The second caused [a regression](site-rollback-stops-new-cohort.md).
 
-**Test.** `ClearedHistoriesTest.returnedRollbackOfALostRolloutCoversALaterCohortThatCopiesNoOther`, `returnedRollbackOfALostExtensionCoversALaterCohortThatCopiesNoOther`
-and `returnedRollbackOfALostDowngradeStopsNoNewRobotThatHasTheFirstBaseline`.
+**Test.** `ClearedHistoriesTest.returnedRollbackOfALostRolloutCoversALaterCohortThatCopiesNoOther`, `returnedRollbackOfALostExtensionCoversALaterCohortThatCopiesNoOther`,
+`returnedRollbackOfALostDowngradeStopsNoNewRobotThatHasTheFirstBaseline` and `retryEndsTheRevocationOfLaterCohorts`.
 
-**Cost.** A log rule of feature level 6. Until that rollout is retried, a new robot that has only its model installed stops until its cohort has another.
+**Cost.** A log rule and a state field of feature level 6, which must be committed when the order returns. Until that rollout is retried, a robot of a new class that has only its model installed stops until its cohort has another.

@@ -1,9 +1,5 @@
 package dev.koru.controller;
 
-import java.util.function.IntUnaryOperator;
-import dev.koru.controller.testing.Inventories;
-import dev.koru.api.rollout.DecisionKind;
-import dev.koru.api.rollout.Decision;
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -22,6 +18,8 @@ import dev.koru.api.metric.MetricSpec;
 import dev.koru.api.model.BaselineRequest;
 import dev.koru.api.model.RecallRequest;
 import dev.koru.api.rollout.AdvanceRequest;
+import dev.koru.api.rollout.Decision;
+import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.rollout.RetryRequest;
 import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutSpec;
@@ -37,6 +35,7 @@ import dev.koru.controller.state.Generations;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.controller.state.SurvivingState;
 import dev.koru.controller.testing.ControllerCluster;
+import dev.koru.controller.testing.Inventories;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.ControllerRequest;
@@ -57,6 +56,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -405,7 +405,9 @@ class ControllerRestoreTest {
         assertThat(cluster.listDecisions())
                 .extracting(Decision::kind)
                 .containsExactly(DecisionKind.START, DecisionKind.PROMOTE);
-        cluster.getEdge().setTakeoverFactors(cohortId -> usualFactors.applyAsInt(cohortId) * (isRunning(cohortId, "v2") ? 20 : 1));
+        cluster.getEdge()
+                .setTakeoverFactors(
+                        cohortId -> usualFactors.applyAsInt(cohortId) * (isRunning(cohortId, "v2") ? 20 : 1));
         cluster.runUntil(() -> cluster.awaitView().rollouts().getRolloutsCount() == 0);
         assertThat(IntStream.range(0, 40)).allMatch(cohortId -> isRunning(cohortId, "v1"));
     }

@@ -1,8 +1,5 @@
 package dev.koru.controller.gate;
 
-import java.util.BitSet;
-import dev.koru.controller.state.Cohorts;
-import dev.koru.gate.proto.CohortDay;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.Command;
@@ -11,14 +8,17 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StepRollout;
 import dev.koru.controller.proto.StoredSpec;
 import dev.koru.controller.replica.Replica;
+import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.Metrics;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredDocuments;
 import dev.koru.gate.history.FleetHistory;
+import dev.koru.gate.proto.CohortDay;
 import dev.koru.protocol.wire.GateStep;
 import dev.koru.protocol.wire.MetricDefinition;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

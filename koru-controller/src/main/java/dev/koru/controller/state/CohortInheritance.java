@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /**
  * Chooses the known-good model of each cohort that an import gives its first robots. The first matching rule applies:
@@ -90,7 +89,7 @@ final class CohortInheritance {
                             .setCopiedAfterRestore(template.getPromotionsCount() == 0)
                             .build())
                     .map(template -> mergeRevocations(template, own))
-                    .orElse(own);
+                    .orElseGet(() -> existed ? own : LostCohorts.applyDeferredRollbacks(state, own));
             Lineage supported = supportedLineages.computeIfAbsent(
                     Map.entry(inherited, table.getCohorts(cohortId).getHardwareRevision()),
                     key -> removeUnsupportedModels(key.getKey(), key.getValue()));
@@ -225,39 +224,6 @@ final class CohortInheritance {
                 .orElse(!unrevoked.isEmpty());
     }
 
-    /**
-     * Lists the models that every cohort has revoked or got from another decision, although the state has no rollback of them. The
-     * rollout that a restore has lost may have had any erased cohort too.
-     */
-    private List<String> listLostRollbacks() {
-        List<Lineage> occupied = Cohorts.findOccupied(previous).stream()
-                .map(lineages::getCohortLineageIndexes)
-                .distinct()
-                .mapToObj(index -> ClearedHistories.getLastKnownLineage(lineages.getLineages(index)))
-                .toList();
-        return occupied.stream()
-                .flatMap(lineage -> lineage.getRevokedDigestsList().stream())
-                .distinct()
-                .filter(this::lacksRollback)
-                .filter(digest -> occupied.stream()
-                        .allMatch(lineage ->
-                                lineage.getRevokedDigestsList().contains(digest) || Lineages.hasModel(lineage, digest)))
-                .toList();
-    }
-
-    /** A baseline without a rollout does not count, because new robots can have it as their only model. */
-    private boolean lacksRollback(String digest) {
-        List<RolloutRecord> rollouts = state.getRolloutsList().stream()
-                .filter(rollout -> Rollouts.hasModel(rollout, digest))
-                .toList();
-        return rollouts.isEmpty()
-                ? Models.findIndex(state, digest).stream()
-                        .noneMatch(index -> state.getModels(index).getBaseline())
-                : rollouts.stream()
-                        .allMatch(rollout -> rollout.getState() == RolloutRecord.State.PROMOTED
-                                && rollout.getRolledBackCohortIdsCount() == 0);
-    }
-
     /** A cohort for whose hardware the known-good release has no files keeps its installed model. */
     private Lineage removeUnsupportedModels(Lineage lineage, String revision) {
         if (hasFifthLevel && lineage.getClearedPromotionsCount() > 0) {
@@ -289,14 +255,10 @@ final class CohortInheritance {
                         lineages.getLineages(index).getRevokedDigestsList().contains(digest));
     }
 
-    /** A robot can bring a recalled model into a new cohort, or one whose rollback has returned after a restore. */
+    /** A robot can bring a recalled model into a new cohort. */
     private Lineage createInitialLineage() {
         Lineage lineage = Lineage.newBuilder()
-                .addAllRevokedDigests(Stream.concat(
-                                RecoveryControl.listRecalledDigests(state).stream(),
-                                hasSixthLevel ? listLostRollbacks().stream() : Stream.empty())
-                        .distinct()
-                        .toList())
+                .addAllRevokedDigests(RecoveryControl.listRecalledDigests(state))
                 .build();
         return state.getDefaultModelDigest().isEmpty() || previous.getCohortRobotCountsCount() > 0
                 ? lineage

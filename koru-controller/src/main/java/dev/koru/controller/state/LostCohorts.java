@@ -73,6 +73,33 @@ final class LostCohorts {
         }
     }
 
+    /**
+     * Keeps the returned rollback of a whole lost rollout, which may have had erased cohorts. That of a downgrade to a baseline is
+     * not kept, because new robots can have it as their only model. Needs feature level 6.
+     */
+    static void deferRollback(ControllerState.Builder state, String digest) {
+        boolean isBaseline = Models.findIndex(state, digest).stream()
+                        .anyMatch(index -> state.getModels(index).getBaseline())
+                && Rollouts.findLatest(state, digest).isEmpty();
+        if (!isBaseline && !state.getDeferredRollbackDigestsList().contains(digest)) {
+            state.addDeferredRollbackDigests(digest);
+        }
+    }
+
+    static void removeDeferredRollback(ControllerState.Builder state, String digest) {
+        List<String> remaining = Lists.removeMatches(state.getDeferredRollbackDigestsList(), digest::equals);
+        state.clearDeferredRollbackDigests().addAllDeferredRollbackDigests(remaining);
+    }
+
+    /** Returns the lineage of a new cohort that copies no other, with the deferred rollbacks. */
+    static Lineage applyDeferredRollbacks(ControllerStateOrBuilder state, Lineage own) {
+        Lineage lineage = own;
+        for (String digest : state.getDeferredRollbackDigestsList()) {
+            lineage = Lineages.hasModel(lineage, digest) ? lineage : Lineages.addRevocation(lineage, digest);
+        }
+        return lineage;
+    }
+
     /** Returns {@code initial} with the deferred revocations of the new cohort {@code cohortId}. */
     static Lineage applyDeferredRevocations(ControllerStateOrBuilder state, int cohortId, Lineage initial) {
         int stableId = StableIds.getStableCohortId(state.getInventory().getTable(), cohortId);

@@ -114,6 +114,13 @@ public final class OrderControl {
         if (transaction.hasFourthLevel() && predatesRestore(state, order)) {
             LateRollbacks.applyOrder(transaction, order.getDigest(), isListed);
         }
+        if (transaction.hasSixthLevel()
+                && predatesRestore(state, order)
+                && order.getRolloutId() != 0
+                && order.getStableCohortIdsCount() == 0
+                && retried.isEmpty()) {
+            LostCohorts.deferRollback(state, order.getDigest());
+        }
         return true;
     }
 

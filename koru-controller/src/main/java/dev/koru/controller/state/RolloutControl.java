@@ -41,6 +41,7 @@ final class RolloutControl {
         }
         if (transaction.hasSixthLevel()) {
             rollout.setStartGeneration(state.getStamp().getGeneration());
+            LostCohorts.removeDeferredRollback(state, rollout.getModel().getDigest());
         }
         state.addRollouts(rollout);
         transaction.saveDecision(

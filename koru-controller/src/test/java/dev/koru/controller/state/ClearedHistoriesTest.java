@@ -242,6 +242,38 @@ class ClearedHistoriesTest {
                 .isEqualTo(isWholeRollback ? List.of("v2") : List.of());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"pick", "weld"})
+    void returnedRollbackOfOneCohortRevokesNothingInCohortsThatFollowTheBaseline(String task) {
+        ControllerState backup = fixture.getState();
+        fixture.startRollout("release", "v2", false, List.of(List.of(0, 1, 2, 3, 4, 5, 6, 7)));
+        fixture.advanceRollout("release");
+        RevertOrder order = createOrder("release", 1);
+        restoreBackup(backup);
+        saveOrder(order);
+        fixture.setBaseline("v2", 0, 2, 3, 4, 5, 6, 7);
+
+        fixture.addSite("c", task);
+
+        assertThat(fixture.getDesiredState(8).getRevokedDigestsList()).isEmpty();
+        assertThat(fixture.formatDesiredModels()).endsWith(task.equals("pick") ? "v2" : "-");
+    }
+
+    @Test
+    void retryEndsTheRevocationOfLaterCohorts() {
+        ControllerState backup = fixture.getState();
+        fixture.promoteModel("release", "v2");
+        RevertOrder order = createOrder("release");
+        restoreBackup(backup);
+        saveOrder(order);
+        fixture.setBaseline("v1", 0, 1, 2, 3, 4, 5);
+        fixture.startRollout("retry", "v2", true);
+
+        fixture.addSite("c", "weld");
+
+        assertThat(fixture.getDesiredState(8).getRevokedDigestsList()).isEmpty();
+    }
+
     @Test
     void returnedRollbackOfALostExtensionCoversALaterCohortThatCopiesNoOther() {
         fixture.startRollout("first", "v2", false, List.of(List.of(6, 7)));

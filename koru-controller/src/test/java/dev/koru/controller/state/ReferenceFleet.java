@@ -516,6 +516,9 @@ final class ReferenceFleet {
                     releases.add(release);
                     return release;
                 });
+        watch.arms.clear();
+        declared.stream().filter(watch.targets::add).forEach(watch.members::add);
+        watch.reachCohorts(declared);
         declared.forEach(cohortId -> cohorts.get(cohortId).history.set(0, new Entry(model, watch)));
         return true;
     }
