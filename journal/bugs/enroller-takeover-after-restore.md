@@ -10,7 +10,11 @@
 
 **Still open** for a robot that no partition has seen. No surviving node can tell it from a robot that is yet to enroll, which must be accepted.
 The robot's certificate is the only trace, and it is not presented before the robot connects. Refusing every robot without a key would end the enrollment by enroller tokens after any restore.
-The token gains nothing that it could not do at the time of the backup. Storing each enrollment in a partition too would help only where that survives, and was not built.
+The token gains nothing that it could not do at the time of the backup. So no fix is possible after a rebuild. Where a gateway or a partition survives, one is possible, and none was built:
+
+- A bit for each enrolled robot in the view takes 125 kB at 1,000,000 robots, which a gateway writes before it acknowledges an order. It needs its own delta format, and refuses the true robot's repeated enrollment too.
+- Storing each enrollment in a partition makes every enrollment depend on one.
+- Letting the earlier certificate prevail at its renewal leaves the second one valid, and favours a stolen key whose reset the restore has lost.
 
 **Test.** `ControllerRestoreTest.enrollerCannotReplaceTheLostKeyOfARobotThatHasConnected`. Expected to fail: `ControllerKnownIssuesTest.robotThatEnrolledAfterTheBackupAndNeverConnectedCannotBeEnrolledAgain`.
 

@@ -19,7 +19,7 @@ so one of two fleets that look alike gets the wrong settings. Leaving both unwat
 **Rejected.** The plan in the view: it has a history for each cohort, and a gateway writes its view before it acknowledges an order. Planning within the baseline: that would need every partition.
 
 **Test.** `ControllerRestoreTest.gateWatchesAPromotionThatFollowedTheBackup` and `rolloutThatNoSurvivingLogHasIsWatchedAfterTheRestore`, `ReconstructedRolloutsTest`,
-`RestoreTest.rolloutThatFollowedTheBackupIsWatchedAndCanBeRolledBack`.
+`RestoreTest.rolloutThatFollowedTheBackupIsWatchedAndCanBeRolledBack`. Expected to fail in `ReconstructedRolloutsTest`: `firstRolloutThatNoNodeReturnsStaysInShadowMode`, and `downgradeThatOnlyAViewReturnsIsWatched`, for which nothing was built.
 
 **Cost.** Log rules and state fields of feature levels 4 and 6, and a specification for each monitored rollout in the view. The plans stay in the state if no baseline uses them.
 A new plan's history includes the time on the model, and [the watch waits for one](rebuild-rolls-back-good-model.md). The watch counts no critical events. A lost downgrade to a model of the history is watched only if the node's own log has it.

@@ -2,6 +2,7 @@ package dev.koru.controller.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
@@ -15,6 +16,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Site a has the cohorts 0 to 3, and site b has 4 to 7. */
 class ReconstructedRolloutsTest {
@@ -78,6 +81,34 @@ class ReconstructedRolloutsTest {
         assertThat(Rollouts.listMonitored(fixture.getState()))
                 .extracting(RolloutRecord::getName, rollout -> rollout.getSpec().getShadow())
                 .containsExactly(tuple("restored-2", shadow));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void firstRolloutThatNoNodeReturnsStaysInShadowMode() {
+        ControllerState backup = fixture.getState();
+        fixture.promoteWatchedModel("release", "v2", spec -> spec.setShadow(true));
+        fixture.setState(Generations.createRecoveredState(backup, Instant.EPOCH));
+
+        fixture.setBaseline("v2", 0);
+
+        StoredSpec spec = fixture.getRollout("restored-1").getSpec();
+        assertAll(() -> assertThat(spec.getShadow()).isTrue());
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void downgradeThatOnlyAViewReturnsIsWatched() {
+        fixture.promoteWatchedModel("release", "v2", UnaryOperator.identity());
+        ControllerState backup = fixture.getState();
+        fixture.promoteWatchedModel("downgrade", "v1", UnaryOperator.identity());
+        restoreWithView(backup);
+
+        fixture.setBaseline("v1", 0);
+
+        assertAll(() -> assertThat(Rollouts.listMonitored(fixture.getState()))
+                .extracting(RolloutRecord::getName)
+                .contains("downgrade"));
     }
 
     @Test
