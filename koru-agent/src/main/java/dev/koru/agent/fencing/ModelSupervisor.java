@@ -67,6 +67,10 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     private final DeadlineTimer reloadTimer;
     private final ActivationPlanner planner;
     private @Nullable Lease lease;
+
+    /** The last lease under which a failure of the known-good model stopped the robot. */
+    private @Nullable Lease stoppedLease;
+
     private @Nullable String safePointDigest;
     private long safePointMillis;
     private boolean stopped;
@@ -215,7 +219,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
             } else if (leased && !lease.isUsed()) {
                 lease.markUsed();
                 retryPolicy.onCandidateStarted(activation);
-            } else if (digest == null) {
+            } else if (digest == null || (!leased && lease.isUsed() && lease.equals(stoppedLease))) {
                 endLease();
             } else if (!leased && lease.isUsed() && lease.explainsRevert(eventLoop.getTimeMillis())) {
                 retryPolicy.onLeaseExpired(activation);
@@ -242,6 +246,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         if (target != null && target.getDigest().equals(digest)) {
             failActivation(target);
         } else if (digest.equals(state.getKnownGoodDigest())) {
+            stoppedLease = lease;
             ports.controlProcess().stopSafely("the known-good model failed");
             planner.onKnownGoodFailed();
         }

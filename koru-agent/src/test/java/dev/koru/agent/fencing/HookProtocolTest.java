@@ -16,6 +16,7 @@ class HookProtocolTest extends SingleRobotFixture implements ControlProcess {
     private Listener listener;
     private ModelAssignment assignment;
     private int expiredSafePointCount;
+    private String expectedStopReason;
 
     @BeforeEach
     void preloadCandidate() {
@@ -56,6 +57,22 @@ class HookProtocolTest extends SingleRobotFixture implements ControlProcess {
         assertThat(cluster.listSummaries()).noneMatch(Summary::getCrashed);
     }
 
+    /** The hooks stop the robot, and then try the known-good model again. */
+    @Test
+    void revertAfterAFailureOfTheKnownGoodModelIsNoFailureOfTheCandidate() {
+        announceSafePoint();
+        listener.onModelRunning(MODEL_B.getDigest());
+        expectedStopReason = "the known-good model failed";
+        listener.onModelFailed(MODEL_A.getDigest());
+        cluster.runSeconds(10);
+
+        listener.onModelRunning(MODEL_A.getDigest());
+        cluster.runSeconds(2);
+
+        assertThat(assignment.permit()).isNull();
+        assertThat(cluster.listSummaries()).anyMatch(Summary::getCrashed).noneMatch(Summary::getSelfReverted);
+    }
+
     @Override
     public void start(Listener supervisor) {
         listener = supervisor;
@@ -79,7 +96,7 @@ class HookProtocolTest extends SingleRobotFixture implements ControlProcess {
 
     @Override
     public void stopSafely(String reason) {
-        throw new AssertionError(reason);
+        assertThat(reason).isEqualTo(expectedStopReason);
     }
 
     private void announceSafePoint() {
