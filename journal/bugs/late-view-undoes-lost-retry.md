@@ -6,7 +6,7 @@
 
 **Cause.** [The earlier fix](second-restore-undoes-later-rollout.md) dated a rollout by its start decision. A baseline saves that anew for a lost rollout, so all of those counted as earlier than the view.
 
-**Fix.** A rollout stores the generation of its start, and views carry it. Before the baseline, the reported promotions show which cohorts had it.
+**Fix.** A rollout stores the generation of its start, and views carry it. Before the baseline, the reported promotions and the restored node's own log show which cohorts had it.
 
 **Test.** `RecoveryControlTest.lateRollbackKeepsALaterRolloutThatASecondRestoreHasLost`.
 

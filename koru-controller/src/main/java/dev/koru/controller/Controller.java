@@ -223,7 +223,7 @@ public final class Controller {
 
     /** Returns whether the replica has a state from which it can issue revert orders. Thread-safe. */
     public boolean canRevert() {
-        return replica.getState().hasStamp();
+        return replica.getState().hasStamp() && !replica.hasRunningSuccessor();
     }
 
     /** Thread-safe. */

@@ -176,7 +176,7 @@ public final class ClusterService implements ClusterApi {
                 ClusterEndpoints.REJOIN_NODE.forName(nodeName),
                 context,
                 request,
-                repairs -> repairs.rejoinNode(context.actor(), nodeName));
+                repairs -> repairs.rejoinNode(context.actor(), nodeName, nodeContext.directory()));
     }
 
     @Override

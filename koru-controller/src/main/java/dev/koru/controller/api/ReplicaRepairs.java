@@ -3,9 +3,11 @@ package dev.koru.controller.api;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.Validation;
+import dev.koru.cluster.NodeDirectory;
 import dev.koru.controller.peer.Futures;
 import dev.koru.controller.peer.NodeCaller;
 import dev.koru.controller.peer.NodeReplicas;
+import dev.koru.controller.peer.UnassignedReplicas;
 import dev.koru.controller.service.LocalObservation;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.NodeHeartbeat;
@@ -14,6 +16,7 @@ import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.Topology;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,11 +49,19 @@ record ReplicaRepairs(NodeCaller nodes, Topology topology, List<NodeReplicas> cl
         });
     }
 
-    CompletableFuture<?> rejoinNode(String actor, String nodeName) {
+    /** A partition that has halted on {@code nodeName} can have been recovered on a node to which it is not assigned. */
+    CompletableFuture<?> rejoinNode(String actor, String nodeName, NodeDirectory directory) {
         NodeReplicas target = getNode(nodeName);
-        checkGenerationsKnown(target);
-        LOG.warn("Token {} orders node {} to discard its superseded logs", actor, nodeName);
-        return target.rejoinGroups(nodes, topology, cluster).thenApply(ReplicaRepairs::requireAnswer);
+        return UnassignedReplicas.queryNodes(
+                        nodes, directory, topology, local.heartbeats().keySet(), target.listSupersededPartitionIds())
+                .thenCompose(unassigned -> {
+                    List<NodeReplicas> replicas =
+                            Stream.concat(cluster.stream(), unassigned.stream()).toList();
+                    checkGenerationsKnown(target, target.isSuperseded(replicas));
+                    LOG.warn("Token {} orders node {} to discard its superseded logs", actor, nodeName);
+                    return target.rejoinGroups(nodes, topology, replicas);
+                })
+                .thenApply(ReplicaRepairs::requireAnswer);
     }
 
     /** Refuses the override unless a voter that answered has {@code seen}, and at most half of the voters lack it. */
@@ -80,8 +91,7 @@ record ReplicaRepairs(NodeCaller nodes, Topology topology, List<NodeReplicas> cl
      * Refuses a rejoin that could miss the restored or recovered replica. A node that does not answer may be lost for good,
      * so it counts only if the order would otherwise have no effect.
      */
-    private void checkGenerationsKnown(NodeReplicas target) {
-        boolean isSuperseded = target.isSuperseded(cluster);
+    private void checkGenerationsKnown(NodeReplicas target, boolean isSuperseded) {
         List<String> unknownNames = cluster.stream()
                 .filter(node -> sharesGroup(target.node(), node.node()))
                 .filter(node -> node.hasAnswered() ? isStarting(node) : !isSuperseded)

@@ -147,7 +147,18 @@ public record NodeReplicas(
 
     /** Returns whether a replica has halted for a later generation, which may be unreachable or lost by now. */
     public boolean hasSupersededReplica() {
-        return streamReplicas().anyMatch(replica -> replica.getHaltReason().startsWith(LogStatus.SUPERSEDED_REASON));
+        return streamReplicas().anyMatch(NodeReplicas::hasHaltedAsSuperseded);
+    }
+
+    public List<Integer> listSupersededPartitionIds() {
+        return partitions.entrySet().stream()
+                .filter(entry -> hasHaltedAsSuperseded(entry.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private static boolean hasHaltedAsSuperseded(ReplicaStatus replica) {
+        return replica.getHaltReason().startsWith(LogStatus.SUPERSEDED_REASON);
     }
 
     /** Returns whether the controller replica is a voter that has answered. */

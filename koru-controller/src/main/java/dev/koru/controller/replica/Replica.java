@@ -61,7 +61,7 @@ public final class Replica {
     private Consumer<ControllerState> storedStateListener = state -> {};
     private Stamp newestViewStamp = Stamp.getDefaultInstance();
     private boolean storedStateOffered;
-    private long laterLeaderEndMillis = Long.MIN_VALUE;
+    private volatile long laterLeaderEndMillis = Long.MIN_VALUE;
     private @Nullable ReplicatedLog<Optional<ApiException>> openLog;
     private Stamp publishedStamp = Stamp.getDefaultInstance();
     private List<String> desiredNodeNames = List.of();
@@ -148,7 +148,7 @@ public final class Replica {
         }
     }
 
-    /** Returns whether this replica has no leader, while another node reaches one and follows a restore or recovery that the log lacks. */
+    /** Returns whether this replica has no leader, while another node reaches one and follows a restore or recovery that the log lacks. Thread-safe. */
     public boolean hasRunningSuccessor() {
         return eventLoop.getTimeMillis() < laterLeaderEndMillis
                 && getLogStatus().leaderName().isEmpty();

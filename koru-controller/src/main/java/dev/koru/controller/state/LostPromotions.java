@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -111,6 +112,15 @@ final class LostPromotions {
     static boolean mayHaveLostPromotion(ControllerStateOrBuilder state, RolloutRecord rollout) {
         return isInterrupted(state, rollout)
                 && (rollout.getState() != RolloutRecord.State.PROMOTED || wasPromotedSinceRestore(state, rollout));
+    }
+
+    /** Returns whether one of {@code rolloutIds} had promoted {@code digest} in the cohort, in the restored node's own log. */
+    static boolean hasPromotion(ControllerStateOrBuilder state, int cohortId, String digest, Set<Long> rolloutIds) {
+        return state.getLostRolloutsList().stream()
+                .anyMatch(lost -> rolloutIds.contains(lost.getId())
+                        && lost.getState() == RolloutRecord.State.PROMOTED
+                        && Rollouts.hasModel(lost, digest)
+                        && Rollouts.getMemberCohorts(lost).get(cohortId));
     }
 
     /** Forgets the lost rollouts that the start of {@code rollout} supersedes, which would otherwise count as the later ones. */

@@ -40,7 +40,20 @@ public final class OrderControl {
             // The request's names can have another meaning now, so its repetition must not count as saved.
             command.getOriginBuilder().clearIdempotencyKey();
         }
+        if (!hasRequestedTarget(state, command.getOperation().getTarget(), order)) {
+            // The issuer has resolved a name in entries that were never committed, so the request is still to be saved.
+            command.getOriginBuilder().clearIdempotencyKey();
+        }
         return command.setRevertOrder(order.toBuilder().clearCommand()).build();
+    }
+
+    /** Returns whether {@code state} has the rollout of {@code order}, or its recalled model as {@code requestedName}. */
+    private static boolean hasRequestedTarget(ControllerState state, String requestedName, RevertOrder order) {
+        return order.getRolloutId() != 0
+                ? findRollout(state, order).isPresent()
+                : Models.findIndex(state, requestedName).stream()
+                        .anyMatch(index ->
+                                state.getModels(index).getManifest().getDigest().equals(order.getDigest()));
     }
 
     /** An order from below feature level 3 has no generation, and counts as one of the first. */

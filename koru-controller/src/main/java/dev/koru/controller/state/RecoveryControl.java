@@ -159,7 +159,9 @@ public final class RecoveryControl {
                                 && !hasPromotion(
                                         Lineages.getLineage(state.getLineages(), cohortId), digest, laterRolloutIds)
                                 && !(transaction.hasSixthLevel()
-                                        && ReportedPromotions.hasPromotion(state, cohortId, digest, laterRolloutIds))));
+                                        && (ReportedPromotions.hasPromotion(state, cohortId, digest, laterRolloutIds)
+                                                || LostPromotions.hasPromotion(
+                                                        state, cohortId, digest, laterRolloutIds)))));
         if (transaction.hasFourthLevel()) {
             LateRollbacks.applyView(transaction, superseded.getStamp(), assignments, earlierIds);
         }

@@ -27,6 +27,7 @@ import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.ControllerClient;
 import dev.koru.cluster.NodeContext;
+import dev.koru.controller.Controller;
 import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.controller.testing.Inventories;
 import dev.koru.protocol.RevertOrders;
@@ -38,7 +39,9 @@ import dev.koru.runtime.EventLoop;
 import dev.koru.security.Identity;
 import dev.koru.security.OrderSignatures;
 import dev.koru.security.Pem;
+import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,6 +58,22 @@ class ReverterTest {
     private final RolloutStatus release = cluster.startRelease();
     private final String leader = cluster.awaitLeader();
     private final String follower = ControllerCluster.listOthers(leader).get(0);
+
+    @Test
+    void supersededControllerIsReadyForRevertsOnlyWhileItsSuccessorIsDown() throws IOException {
+        ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).kill());
+        Controller.recover(cluster.getMachine("c1").getDisk().getRoot(), "c1", Instant.EPOCH);
+        Controller recovered = cluster.startController("c1");
+        Controller superseded = cluster.startController("c2");
+        cluster.runSeconds(20);
+
+        assertThat(recovered.canRevert()).isTrue();
+        assertThat(superseded.canRevert()).isFalse();
+
+        cluster.getMachine("c1").kill();
+        cluster.runSeconds(5);
+        assertThat(superseded.canRevert()).isTrue();
+    }
 
     @Test
     void followerSavesARollbackWithoutAGateway() {

@@ -12,6 +12,7 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.Origin;
 import dev.koru.controller.proto.RollBack;
+import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StoredSelector;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.controller.replica.DecisionStateMachine;
@@ -301,6 +302,54 @@ class OrderControlTest {
     private void createToken(TokenRecord.Builder token) {
         fixture.applyCommand(command -> command.setCreateToken(
                 token.setName("alice").setRole("OPERATOR").setSecretSha256("secret")));
+    }
+
+    /** The issuer is a deposed leader, whose last entry the majority has replaced. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orderForAnUncommittedRolloutDoesNotAnswerItsRequest(boolean hasCommand) {
+        ControllerState committed = fixture.getState();
+        fixture.startRollout("third", "v3", false);
+        ControllerState majority = fixture.getState();
+        ControllerState.Builder deposed = majority.toBuilder();
+        deposed.getRolloutsBuilder(committed.getRolloutsCount()).setId(999);
+        fixture.setState(deposed.build());
+        Command request = createRollback("admin", RollBack.newBuilder().setRollout("third"));
+        RevertOrder order = createOrder(request, hasCommand);
+        fixture.setState(majority);
+
+        saveOrder(order);
+        saveRequest(request);
+
+        assertThat(fixture.getRollout("third").getState()).isEqualTo(RolloutRecord.State.ROLLED_BACK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orderForAnUncommittedModelDoesNotAnswerItsRequest(boolean hasCommand) {
+        fixture.registerModel("picker", false);
+        ControllerState majority = fixture.getState();
+        ControllerState.Builder deposed = majority.toBuilder();
+        deposed.getModelsBuilder(majority.getModelsCount() - 1)
+                .getManifestBuilder()
+                .setDigest("uncommitted");
+        fixture.setState(deposed.build());
+        Command request = Commands.createCommand(
+                        Origin.newBuilder().setActor("admin").setIdempotencyKey("key"))
+                .setOperation(Commands.createOperation("model.recall", "picker", ""))
+                .setRecallModel("picker")
+                .build();
+        RevertOrder order = createOrder(request, hasCommand);
+        fixture.setState(majority);
+
+        saveOrder(order);
+        saveRequest(request);
+
+        assertThat(Models.getModel(fixture.getState(), "picker").getRecalled()).isTrue();
+    }
+
+    private void saveRequest(Command request) {
+        fixture.setState(Commands.applyCommand(fixture.getState(), request));
     }
 
     private static Command createRollback(String actor, RollBack.Builder request) {

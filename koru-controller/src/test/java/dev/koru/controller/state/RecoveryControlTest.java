@@ -336,8 +336,16 @@ class RecoveryControlTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-    void lateRollbackKeepsALaterRolloutThatASecondRestoreHasLost(boolean logSurvives, boolean precedesBaseline) {
+    @CsvSource({
+        "true, true, true",
+        "true, true, false",
+        "false, true, true",
+        "false, true, false",
+        "true, false, true",
+        "true, false, false"
+    })
+    void lateRollbackKeepsALaterRolloutThatASecondRestoreHasLost(
+            boolean logSurvives, boolean laterViewReturns, boolean precedesBaseline) {
         ControllerState firstBackup = fixture.getState();
         fixture.promoteModel("release", "v2");
         fixture.rollBack("release");
@@ -350,7 +358,9 @@ class RecoveryControlTest {
         fixture.setState(Generations.createRecoveredState(
                 logSurvives ? LostPromotions.addLostRollouts(secondBackup, fixture.getState()) : secondBackup,
                 Instant.EPOCH));
-        fixture.setState(recoverView(fixture.getState(), laterView));
+        if (laterViewReturns) {
+            fixture.setState(recoverView(fixture.getState(), laterView));
+        }
 
         if (precedesBaseline) {
             fixture.setState(recoverView(fixture.getState(), view));

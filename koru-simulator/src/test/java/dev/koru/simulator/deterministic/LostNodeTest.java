@@ -14,6 +14,7 @@ import dev.koru.controller.Controller;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Generations;
 import dev.koru.controller.state.StateCodec;
+import dev.koru.ingest.IngestNode;
 import dev.koru.security.Signatures;
 import dev.koru.testkit.Simulation;
 import java.io.ByteArrayInputStream;
@@ -166,6 +167,36 @@ class LostNodeTest {
                 .singleElement()
                 .asString()
                 .contains("stop the survivor " + survivor + " ");
+    }
+
+    @Test
+    void replicasRejoinAPartitionThatWasRecoveredOnAnUnassignedNode() throws IOException {
+        List<String> names = readStatus().partitions().get(0).replicas();
+        List<String> assignedNames = names.subList(1, 3);
+        byte[] backup = client.call(api -> api.cluster().createBackup());
+        ControllerState.Builder state = StateCodec.readState(new ByteArrayInputStream(backup)).toBuilder();
+        state.getTopologyBuilder().getPartitionsBuilder(0).clearNodeNames().addAllNodeNames(assignedNames);
+        for (VirtualNode node : controllers) {
+            node.getMachine().losePower();
+            if (node.getName().equals(names.get(0))) {
+                IngestNode.forceRecovery(
+                        node.getMachine().getDisk().getRoot(),
+                        node.getName(),
+                        0,
+                        Simulation.START_TIME.getEpochSecond());
+            }
+        }
+        restoreBackup(StateCodec.encodeState(state.build()), 0, false);
+
+        for (String name : assignedNames) {
+            RepairRequest request = new RepairRequest(Signatures.signRepair(
+                    ClusterEndpoints.REJOIN_NODE.forName(name).path(),
+                    SharedCredentials.AUTHORITY.nodes().root()));
+            client.mutate((api, context) -> api.cluster().rejoinNode(context, name, request));
+        }
+        runSeconds(30);
+
+        assertThat(readStatus().partitions().get(0).leader()).isIn(assignedNames);
     }
 
     @Test
