@@ -4,7 +4,7 @@
 
 **How it showed.** The majority stopped 1.5 s after the start. The timelines then had the installed model from 12 to 25 s instead of from 2 s.
 
-**Cause.** A new cluster begins at level 2, and the outage delayed the raise. That level's log rule dates a model by the first late block that arrives, and must stay as it is for replay.
+**Cause.** A simulated cluster begins at level 2, as [real ones did](new-cluster-starts-with-old-rules.md), and the outage delayed the raise. That level's log rule dates a model by the first late block that arrives, and must stay as it is for replay.
 
 **Fix.** The checker compares timelines from the audited time of the raise. Level 3 has the [fix of the rule](timeline-ignores-spooled-reports.md).
 

@@ -8,6 +8,7 @@ import dev.koru.api.client.KoruClient;
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.json.Yaml;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.runtime.LocalDisk;
 import dev.koru.security.CertificateIssuer;
 import dev.koru.security.ClusterAuthority;
@@ -56,8 +57,8 @@ public record ClusterDirectory(Path root) {
             throws IOException {
         Description description = new Description(UUID.randomUUID().toString(), spec, certificateNames);
         String adminToken = TokenSecrets.generateSecret();
-        NodeConfig.Bootstrap bootstrap =
-                new NodeConfig.Bootstrap(TokenSecrets.computeDigest(adminToken), Instant.now());
+        NodeConfig.Bootstrap bootstrap = new NodeConfig.Bootstrap(
+                TokenSecrets.computeDigest(adminToken), Instant.now(), FeatureLevels.MAX_SUPPORTED);
         ClusterAuthority authority = ClusterAuthority.create();
         try (ClusterCreation creation = new ClusterCreation(root)) {
             ClusterDirectory directory = creation.writeKeys(authority.getIssuer(), adminToken);

@@ -17,6 +17,7 @@ import dev.koru.controller.state.Generations;
 import dev.koru.gateway.Gateway;
 import dev.koru.ingest.IngestNode;
 import dev.koru.ingest.IngestOptions;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.Environment;
@@ -29,6 +30,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 
@@ -68,15 +70,23 @@ public final class Node {
         }
     }
 
-    /** Formats the disk of one of a cluster's initial nodes. {@code time} must be the same for all of them. */
+    /**
+     * Formats the disk of one of a cluster's initial nodes at the lowest feature level, which the leader then raises.
+     * {@code time} must be the same for all of them.
+     */
     public static void format(Disk disk, NodeConfig config, String adminToken, Instant time) throws IOException {
-        format(disk, config, new NodeConfig.Bootstrap(TokenSecrets.computeDigest(adminToken), time));
+        format(disk, config, new NodeConfig.Bootstrap(TokenSecrets.computeDigest(adminToken), time, null));
     }
 
     /** Like the other overload, from the values that {@code cluster init} wrote to the node's configuration. */
     static void format(Disk disk, NodeConfig config, NodeConfig.Bootstrap bootstrap) throws IOException {
         NodeSpec node = config.node();
         Topology topology = config.knownCluster().toTopology();
+        int featureLevel = Objects.requireNonNullElse(bootstrap.featureLevel(), FeatureLevels.MIN_WRITTEN);
+        Validation.require(
+                featureLevel >= FeatureLevels.MIN_WRITTEN && featureLevel <= FeatureLevels.MAX_SUPPORTED,
+                "bootstrap.feature_level is %d, but this release writes levels %d to %d; use the release that ran 'cluster init'"
+                        .formatted(featureLevel, FeatureLevels.MIN_WRITTEN, FeatureLevels.MAX_SUPPORTED));
         claimDisk(disk, config);
         Disk logDirectory = Replica.openLogDirectory(disk);
         if (!disk.exists(FORMAT_MARKER_NAME)
@@ -90,7 +100,9 @@ public final class Node {
                     disk,
                     node.name(),
                     Generations.createInitialState(
-                            ClusterBootstrap.createDefaultSettings(config.clusterId()),
+                            ClusterBootstrap.createDefaultSettings(config.clusterId()).toBuilder()
+                                    .setFeatureLevel(featureLevel)
+                                    .build(),
                             topology,
                             bootstrap.adminTokenSha256(),
                             bootstrap.createdAt()));

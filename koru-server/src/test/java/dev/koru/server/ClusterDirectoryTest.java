@@ -14,10 +14,12 @@ import dev.koru.consensus.GroupAdmin;
 import dev.koru.controller.ClusterBootstrap;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ModelRecord;
+import dev.koru.controller.replica.DecisionStateMachine;
 import dev.koru.controller.replica.Replica;
 import dev.koru.controller.state.Generations;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.ingest.IngestNode;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Disk;
@@ -36,6 +38,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -60,6 +63,43 @@ class ClusterDirectoryTest {
 
         assertThatThrownBy(() -> ClusterDirectory.create(root, SPEC)).hasMessageContaining("formatted only once");
         assertThat(new ClusterDirectory(root).readDescription()).isEqualTo(description);
+    }
+
+    @Test
+    void newClusterHasTheLatestLogRulesBeforeAnyNodeRuns() throws IOException {
+        NodeDirectoryLayout layout = ClusterDirectory.create(root, SPEC).getNodeLayout("first");
+
+        assertThat(readFeatureLevel(LocalDisk.open(root.resolve("nodes/first/data"))))
+                .isEqualTo(FeatureLevels.MAX_SUPPORTED);
+        assertThat(readFeatureLevel(formatVolume(layout, "volume"))).isEqualTo(FeatureLevels.MAX_SUPPORTED);
+    }
+
+    @Test
+    void formatsAVolumeAtTheLevelOfTheReleaseThatCreatedTheCluster() throws IOException {
+        NodeDirectoryLayout layout = ClusterDirectory.create(root, SPEC).getNodeLayout("first");
+        Path configFile = root.resolve("nodes/first/node.yaml");
+        String config = Files.readString(configFile);
+
+        Files.writeString(configFile, config.replaceAll(" *feature_level: .*\n", ""));
+        layout.writeConfig(layout.readConfig());
+        assertThat(configFile).content().doesNotContain("feature_level");
+        assertThat(readFeatureLevel(formatVolume(layout, "earlier"))).isEqualTo(FeatureLevels.MIN_WRITTEN);
+
+        Files.writeString(configFile, config.replaceAll("feature_level: .*", "feature_level: 99"));
+        assertThatThrownBy(() -> formatVolume(layout, "later")).hasMessageContaining("bootstrap.feature_level is 99");
+    }
+
+    private Disk formatVolume(NodeDirectoryLayout layout, String name) throws IOException {
+        Disk volume = LocalDisk.open(root.resolve(name));
+        NodeConfig config = layout.readConfig();
+        Node.format(volume, config, Objects.requireNonNull(config.bootstrap()));
+        return volume;
+    }
+
+    private static int readFeatureLevel(Disk disk) throws IOException {
+        DecisionStateMachine stateMachine = new DecisionStateMachine(new DecisionStateMachine.Listener() {});
+        GroupAdmin.replayGroup(Replica.openLogDirectory(disk), Replica.GROUP_NAME, stateMachine);
+        return stateMachine.getState().getSettings().getFeatureLevel();
     }
 
     @Test

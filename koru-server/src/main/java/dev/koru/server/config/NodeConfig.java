@@ -1,5 +1,6 @@
 package dev.koru.server.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.koru.api.Validation;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.protocol.wire.Topology;
@@ -29,8 +30,16 @@ public record NodeConfig(
         @Nullable Bootstrap bootstrap) {
     private static final int FORMAT_VERSION = 1;
 
-    /** What the initial nodes need to compute the same first state. */
-    public record Bootstrap(String adminTokenSha256, Instant createdAt) {}
+    /**
+     * What the initial nodes need to compute the same first state.
+     *
+     * @param featureLevel the level of that state. Releases up to level 5 omit it, and start at the lowest level
+     */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public record Bootstrap(
+            String adminTokenSha256,
+            Instant createdAt,
+            @Nullable Integer featureLevel) {}
 
     public NodeConfig {
         Validation.require(
