@@ -50,7 +50,7 @@ record ClusterDescriber(
         List<Integer> partitionIds = PartitionCaller.listPartitionIds(topology);
         partitionIds.forEach(partitionId -> addPartitionWarnings(partitionId, warnings));
         Topology knownTopology = local.state().getTopology();
-        if (new StoredPartitions(knownTopology, local.heartbeats()).countPartitions()
+        if (hasLeader() && new StoredPartitions(knownTopology, local.heartbeats()).countPartitions()
                 > knownTopology.getPartitionsCount()) {
             warnings.add(StoredPartitions.describeDetached(knownTopology));
         }
@@ -91,6 +91,11 @@ record ClusterDescriber(
                 isReachable(replicas),
                 replicas.controller().map(this::classifyReplica).orElse(null),
                 heartbeat.hasConnectedRobotCount() ? heartbeat.getConnectedRobotCount() : null);
+    }
+
+    /** A replica without a leader can lack a split without any restore. */
+    private boolean hasLeader() {
+        return local.log().leaderName().isPresent();
     }
 
     /** This replica may be the only one that is cut off from the leader, or it may have halted. */
@@ -293,7 +298,7 @@ record ClusterDescriber(
                     + " is not fully replicated. Do not stop or discard another of its nodes.");
         }
         int knownCount = local.state().getTopology().getPartitionsCount();
-        if (report.get().getPartitionCount() > knownCount) {
+        if (hasLeader() && report.get().getPartitionCount() > knownCount) {
             warnings.add(
                     "Partition %d was split after the restored backup, and accepts no reports. Run 'koru cluster split --partitions %d'."
                             .formatted(partitionId, 2 * knownCount));
