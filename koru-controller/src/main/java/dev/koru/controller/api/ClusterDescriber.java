@@ -50,8 +50,9 @@ record ClusterDescriber(
         List<Integer> partitionIds = PartitionCaller.listPartitionIds(topology);
         partitionIds.forEach(partitionId -> addPartitionWarnings(partitionId, warnings));
         Topology knownTopology = local.state().getTopology();
-        if (hasLeader() && new StoredPartitions(knownTopology, local.heartbeats()).countPartitions()
-                > knownTopology.getPartitionsCount()) {
+        if (hasLeader()
+                && new StoredPartitions(knownTopology, local.heartbeats()).countPartitions()
+                        > knownTopology.getPartitionsCount()) {
             warnings.add(StoredPartitions.describeDetached(knownTopology));
         }
         addArchiveWarnings(warnings);

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Merges the model changes that several partitions have of one robot. */
 final class TimelineMerger {
@@ -20,6 +21,10 @@ final class TimelineMerger {
         long getStartSeconds() {
             return change.getEpochSeconds();
         }
+
+        Run withStart(long seconds) {
+            return new Run(change.toBuilder().setEpochSeconds(seconds).build(), lastSeconds);
+        }
     }
 
     private TimelineMerger() {}
@@ -27,7 +32,11 @@ final class TimelineMerger {
     /** Each partition records the model with which the robot arrives, which need not be a change. */
     static List<ModelChange> mergeChanges(List<RobotStatusPage.Robot> records) {
         List<Run> runs = listRuns(records, false);
-        listRuns(records, true).forEach(spooled -> insertSpooledRun(runs, spooled));
+        List<Run> spooledRuns = listRuns(records, true);
+        List<Run> allRuns = Stream.concat(runs.stream(), spooledRuns.stream()).toList();
+        runs.replaceAll(run -> postponeInferredStart(run, allRuns));
+        runs.sort(Comparator.comparingLong(Run::getStartSeconds));
+        spooledRuns.forEach(spooled -> insertSpooledRun(runs, spooled));
         return IntStream.range(0, runs.size())
                 .filter(index -> index == 0
                         || runs.get(index).change.getModelId()
@@ -53,6 +62,16 @@ final class TimelineMerger {
         return runs;
     }
 
+    /** A partition dates a fallback by its last evidence of the candidate, of which another one can have later reports. */
+    private static Run postponeInferredStart(Run run, List<Run> allRuns) {
+        return run.withStart(allRuns.stream()
+                .filter(other -> other.change.getModelId() != run.change.getModelId()
+                        && other.getStartSeconds() <= run.getStartSeconds()
+                        && other.lastSeconds < run.getStartSeconds() + run.change.getUnobservedSeconds())
+                .mapToLong(other -> other.lastSeconds + 1)
+                .reduce(run.getStartSeconds(), Math::max));
+    }
+
     /** {@code spooled} overrides a change at about its start. The interrupted run resumes if it has later evidence. */
     private static void insertSpooledRun(List<Run> runs, Run spooled) {
         long resumeSeconds = spooled.lastSeconds + 1;
@@ -60,8 +79,7 @@ final class TimelineMerger {
                 .takeWhile(run -> run.getStartSeconds() <= resumeSeconds)
                 .reduce((earlier, later) -> later)
                 .filter(run -> run.lastSeconds >= spooled.lastSeconds)
-                .map(run -> new Run(
-                        run.change.toBuilder().setEpochSeconds(resumeSeconds).build(), run.lastSeconds));
+                .map(run -> run.withStart(resumeSeconds));
         runs.removeIf(run -> run.getStartSeconds() >= spooled.getStartSeconds()
                 && run.getStartSeconds() <= spooled.getStartSeconds() + MAX_SKEW_SECONDS
                 && run.getStartSeconds() < spooled.lastSeconds - MAX_SKEW_SECONDS);

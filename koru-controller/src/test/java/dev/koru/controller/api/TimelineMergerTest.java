@@ -9,11 +9,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TimelineMergerTest {
-    /** A run is {@code MODEL:START:LAST_EVIDENCE}, and a change {@code MODEL:START}. */
+    /** A run is {@code MODEL:START:LAST_EVIDENCE[:UNOBSERVED_SECONDS]}, and a change {@code MODEL:START}. */
     @ParameterizedTest(name = "{0}")
     @CsvSource({
         "lease ended offline,               2:10:20 1:200:200,          1:130:190,     2:10 1:130",
         "candidate outlasted last contact,  2:10:20 1:21:55,            2:20:40,       2:10 1:41",
+        "inferred start follows the spool,  2:10:29 1:30:60:25,         2:20:40,       2:10 1:41",
+        "observed start ends the spool,     2:10:29 1:30:60,            2:20:40,       2:10 1:30",
         "model ran only offline,            1:10:90,                    2:30:40,       1:10 2:30 1:41",
         "status is dated after the switch,  1:1:5 2:20:20 3:200:200,    1:19:110,      1:1 3:200",
         "short run overlaps a reconnection, 1:10:10 3:50:50,            2:48:51,       1:10 2:48 3:50",
@@ -39,7 +41,8 @@ class TimelineMergerTest {
             String[] fields = run.split(":", -1);
             record.addModelChangesBuilder()
                     .setModelId(Long.parseLong(fields[0]))
-                    .setEpochSeconds(Long.parseLong(fields[1]));
+                    .setEpochSeconds(Long.parseLong(fields[1]))
+                    .setUnobservedSeconds(fields.length > 3 ? Long.parseLong(fields[3]) : 0);
             record.addLastEvidenceEpochSeconds(Long.parseLong(fields[2]));
         }
         return record.build();

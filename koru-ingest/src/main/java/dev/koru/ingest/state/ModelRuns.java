@@ -71,7 +71,9 @@ final class ModelRuns {
                 startSeconds++;
             }
             if (run.kind != Kind.RETURN) {
-                changes.add(ModelTimeline.createChange(startSeconds, run.modelId, run.cohortId));
+                changes.add(ModelTimeline.createChange(startSeconds, run.modelId, run.cohortId).toBuilder()
+                        .setUnobservedSeconds(Math.max(0, run.firstSeconds - startSeconds))
+                        .build());
             }
         }
         return changes;

@@ -21,11 +21,16 @@ class OutdatedControllerStatusTest {
             simulation.getNetwork().block(outdated.getName(), peer.getName(), Port.CONTROLLER_RAFT);
         }
         simulation.runFor(Duration.ofSeconds(5));
-        int partitionCount = fleet.client().call(api -> api.cluster().getStatus()).partitions().size();
-        fleet.client().mutate((api, context) -> api.reports().splitPartitions(context, new SplitRequest(2 * partitionCount)));
+        int partitionCount = fleet.client()
+                .call(api -> api.cluster().getStatus())
+                .partitions()
+                .size();
+        fleet.client()
+                .mutate((api, context) -> api.reports().splitPartitions(context, new SplitRequest(2 * partitionCount)));
         simulation.runFor(Duration.ofSeconds(10));
 
-        ClusterStatus status = fleet.client().callNode(outdated, api -> api.cluster().getStatus());
+        ClusterStatus status =
+                fleet.client().callNode(outdated, api -> api.cluster().getStatus());
 
         assertThat(status.warnings()).noneMatch(warning -> warning.contains("koru cluster split"));
     }
