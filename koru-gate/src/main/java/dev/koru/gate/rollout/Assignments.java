@@ -1,5 +1,7 @@
 package dev.koru.gate.rollout;
 
+import dev.koru.gate.count.CohortCounts;
+import dev.koru.gate.count.ModelCounts;
 import dev.koru.gate.count.RobotGauge;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.experiment.Observations;
@@ -51,6 +53,9 @@ final class Assignments {
         long switchUnverifiedMillis;
         long washoutEndMillis;
         int peakCandidateRobotCount;
+
+        /** Whether the assignment comes from the saved state, and no robot of the cohort has been seen to report since. */
+        boolean robotsUnread;
 
         boolean isEligible() {
             return !revertedByGate && !rolledBack && !excluded;
@@ -253,6 +258,8 @@ final class Assignments {
             boolean switched = state.onCandidate != state.assignsCandidate(state.getArm());
             if (switched) {
                 startWashout(cohort);
+                state.robotsUnread = true;
+                readSwitchedRobots(cohort);
             }
             if (!state.isEligible() && state.getArm() != Arm.NONE) {
                 clearArms(cohort);
@@ -272,14 +279,36 @@ final class Assignments {
     /** Makes the washout follow the robots, which may switch long after the decision. */
     void extendWashout(int cohort) {
         warmUps.updateCohort(cohort);
+        readSwitchedRobots(cohort);
         State state = states[cohort];
-        if (state.onCandidate && getVerifiedMillisSinceSwitch(state) < MAX_SWITCH_MILLIS) {
+        if (!state.robotsUnread && isSwitchingToCandidate(state)) {
             int robotCount = observations.getCandidate(cohort).getRobotCount(RobotGauge.REPORTING);
             if (robotCount > state.peakCandidateRobotCount) {
                 state.peakCandidateRobotCount = robotCount;
                 state.washoutEndMillis = observations.getTimeMillis() + getWashoutMillis(state);
             }
         }
+    }
+
+    /** Robots that already run the candidate when this replica learns of the switch get only the rest of their washout. */
+    private void readSwitchedRobots(int cohort) {
+        State state = states[cohort];
+        CohortCounts counts = observations.getCohort(cohort);
+        if (!state.robotsUnread || !counts.isKnown() || counts.getRobotCount(RobotGauge.REPORTING) == 0) {
+            return;
+        }
+        state.robotsUnread = false;
+        ModelCounts candidate = observations.getCandidate(cohort);
+        state.peakCandidateRobotCount = candidate.getRobotCount(RobotGauge.REPORTING);
+        if (state.peakCandidateRobotCount > 0 && isSwitchingToCandidate(state)) {
+            long workedMillis = Math.round(1000 * candidate.getWorkingSeconds() / state.peakCandidateRobotCount);
+            state.washoutEndMillis = Math.max(
+                    state.washoutEndMillis, observations.getTimeMillis() + getWashoutMillis(state) - workedMillis);
+        }
+    }
+
+    private boolean isSwitchingToCandidate(State state) {
+        return state.onCandidate && getVerifiedMillisSinceSwitch(state) < MAX_SWITCH_MILLIS;
     }
 
     private void clearArms(int cohort) {
@@ -306,6 +335,7 @@ final class Assignments {
         State state = states[cohort];
         state.onCandidate = !state.onCandidate;
         state.peakCandidateRobotCount = 0;
+        state.robotsUnread = false;
         state.washoutEndMillis = observations.getTimeMillis()
                 + Math.max(0, getWashoutMillis(state) - getVerifiedMillisSinceSwitch(state));
     }

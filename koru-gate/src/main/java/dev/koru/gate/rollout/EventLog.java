@@ -27,10 +27,10 @@ final class EventLog {
         void visitEvent(long timeMillis, int cohort, int flags);
     }
 
-    private final long startMillis;
     private final int capacityLimit;
     private final long[][] rings;
     private final long[] eventCounts;
+    private long startMillis;
 
     EventLog(Layout layout, long startMillis) {
         this(layout, startMillis, MIN_CAPACITY_LIMIT);
@@ -54,7 +54,14 @@ final class EventLog {
                 ((timeMillis - startMillis) << TIME_SHIFT) | ((long) cohort << FLAG_BIT_COUNT) | flags;
     }
 
-    /** Returns when the gate was created. */
+    /** Takes over the rings of {@code previous}, which must not be used again. This log must be empty. */
+    void inheritEvents(EventLog previous) {
+        startMillis = previous.startMillis;
+        System.arraycopy(previous.rings, 0, rings, 0, rings.length);
+        System.arraycopy(previous.eventCounts, 0, eventCounts, 0, eventCounts.length);
+    }
+
+    /** Returns when the log began. */
     long getStartMillis() {
         return startMillis;
     }

@@ -90,7 +90,7 @@ final class FloodRule {
     /** The cohort has had an event on the candidate without a flood, and no flood on the old model since. */
     private final BitSet onsetTests = new BitSet();
 
-    /** By metric, the cohorts that have flooded on the old model without a probe. */
+    /** By metric, the controls that have had a flood of the size of an obstruction. */
     private final Map<Integer, BitSet> obstructedCohorts = new HashMap<>();
 
     private long nextCheckMillis;
@@ -150,8 +150,9 @@ final class FloodRule {
             onsetTests.clear(test);
         }
         if (oldModelCount > 0
+                && oldModelCount <= MAX_OBSTRUCTED_ROBOT_COUNT
                 && 3 * oldModelCount >= 2 * context.observations.getWorkingCount(cohort)
-                && !context.assignments.isProbed(cohort)) {
+                && isControl(cohort)) {
             obstructedCohorts.computeIfAbsent(metric, key -> new BitSet()).set(cohort);
         }
         if (!floods.containsKey(test) && isFlooded(cohort, metric)) {
@@ -337,10 +338,15 @@ final class FloodRule {
         return totals.isFlooded();
     }
 
-    /** Probed cohorts are no controls, because they were selected for their events. */
     private IntStream streamControls(int scope) {
-        return context.streamEligible(scope)
-                .filter(cohort -> !context.assignments.isOnCandidate(cohort) && !context.assignments.isProbed(cohort));
+        return Arrays.stream(layout.getMembers(scope)).filter(this::isControl);
+    }
+
+    /** Probed cohorts were selected for their events, and ineligible ones may run the model of another rollout. */
+    private boolean isControl(int cohort) {
+        return context.assignments.isEligible(cohort)
+                && !context.assignments.isOnCandidate(cohort)
+                && !context.assignments.isProbed(cohort);
     }
 
     private int countFloodingRobots(int cohort, int metric, boolean candidate) {

@@ -56,6 +56,7 @@ public final class Gate implements AutoCloseable {
     private long nextAdvanceCheckMillis;
     private long nextPageCheckMillis;
     private long freshSinceMillis = Long.MAX_VALUE;
+    private long lastDecisionMillis;
 
     /**
      * Creates the gate of a rollout that has not started, and subscribes it to {@code counts}.
@@ -119,11 +120,11 @@ public final class Gate implements AutoCloseable {
 
     /** Runs the tests that are due, as a follower. Call it about every 50 ms. */
     public void observe(long nowMillis) {
-        counts.advanceTime(nowMillis);
-        if (!ended) {
-            monitors.runDueChecks();
-            probes.getProbes().forEach(Probe::observeSwitches);
+        if (nowMillis - lastDecisionMillis >= MIN_FRESH_MILLIS) {
+            // Only decide receives the age of the data, so a follower would miss an outage.
+            freshSinceMillis = Long.MAX_VALUE;
         }
+        runMonitors(nowMillis);
     }
 
     /**
@@ -133,7 +134,8 @@ public final class Gate implements AutoCloseable {
      * @param seed fresh randomness for the draws that the step may hold
      */
     public Optional<GateStep> decide(long nowMillis, Conditions conditions, long seed) {
-        observe(nowMillis);
+        runMonitors(nowMillis);
+        lastDecisionMillis = nowMillis;
         if (stepPending || ended || saved.stageIndex() < 0) {
             return Optional.empty();
         }
@@ -220,11 +222,12 @@ public final class Gate implements AutoCloseable {
     }
 
     /**
-     * Continues the detectors of {@code previous}, if this gate's plan is its {@link WatchExtension}. Call it after the first
+     * Continues the logs and detectors of {@code previous}, if this gate's plan is its {@link WatchExtension}. Call it after the first
      * {@link #restore}, before any further counts arrive. {@code previous} must not be used again.
      */
     public void inheritScores(Gate previous) {
         if (ScopeMapping.isExtension(previous.context.layout, context.layout)) {
+            context.inheritLogs(previous.context);
             monitors.inheritScores(previous.monitors, new ScopeMapping(previous.context.layout, context.layout));
         }
     }
@@ -266,6 +269,14 @@ public final class Gate implements AutoCloseable {
         context.layout
                 .streamCohorts()
                 .forEach(cohort -> context.observations.getCohort(cohort).unsubscribe(monitors));
+    }
+
+    private void runMonitors(long nowMillis) {
+        counts.advanceTime(nowMillis);
+        if (!ended) {
+            monitors.runDueChecks();
+            probes.getProbes().forEach(Probe::observeSwitches);
+        }
     }
 
     private void actOnAlarms(Decision decision) {
@@ -311,7 +322,9 @@ public final class Gate implements AutoCloseable {
             reportOutages(decision);
         }
         if (stage.isPromoted()) {
-            if (getWatchedMillis() >= context.layout.getSpec().getWatchMillis() && probes.endAllProbes(decision)) {
+            if (getWatchedMillis() >= context.layout.getSpec().getWatchMillis()
+                    && !grossHarm.isOpen()
+                    && probes.endAllProbes(decision)) {
                 decision.endWatch();
             }
             return;

@@ -49,6 +49,9 @@ final class GrossHarmConfirmation {
     private long nextCheckMillis;
     private boolean probeSaved;
 
+    /** Whether the alarms have been raised again since a probe was last saved. */
+    private boolean probeRepeated;
+
     GrossHarmConfirmation(RolloutContext context, Probes probes, EvidenceBuilder evidence) {
         this.evidence = evidence;
         this.context = context;
@@ -104,6 +107,10 @@ final class GrossHarmConfirmation {
         if (hasExpired()) {
             alarms.clear();
         }
+        if (!alarms.isEmpty() && findFleetProbe().isEmpty()) {
+            repeatProbe(decision);
+            return;
+        }
         if (alarms.isEmpty() || nowMillis < nextCheckMillis) {
             return;
         }
@@ -116,6 +123,17 @@ final class GrossHarmConfirmation {
                 .toList();
         confirmed.forEach(alarm -> decision.rollBack(alarm.scope(), Objects.requireNonNull(alarms.get(alarm))));
         if (timedOut && !decision.isFinal()) {
+            alarms.clear();
+        }
+    }
+
+    /** The step that started the probe was refused, so the robots still run the candidate. A second refusal rolls back. */
+    private void repeatProbe(Decision decision) {
+        if (probeRepeated) {
+            alarms.forEach((alarm, alarmEvidence) -> decision.rollBack(alarm.scope(), alarmEvidence));
+        } else {
+            probeRepeated = true;
+            alarms.keySet().forEach(context.alarms::raiseAlarm);
             alarms.clear();
         }
     }
@@ -143,6 +161,7 @@ final class GrossHarmConfirmation {
     /** Must be called after the probes have been restored. */
     void restore() {
         probeSaved = findFleetProbe().isPresent();
+        probeRepeated &= !probeSaved;
     }
 
     boolean isOpen() {
@@ -227,7 +246,7 @@ final class GrossHarmConfirmation {
         return probe instanceof IncidentProbe && probe.state.getScope() == context.layout.getFleetScope();
     }
 
-    /** Includes the cohorts that a probe would leave untouched, and postpones its first draw until the verdict. */
+    /** Includes the cohorts that a probe would leave untouched and those of other probes, and postpones all draws until the verdict. */
     private Probe revertAllCohorts(Probe probe) {
         probe.streamCohorts().forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
         probe.state.setNextDrawMillis(computeFirstDrawMillis(startMillis));
@@ -235,6 +254,11 @@ final class GrossHarmConfirmation {
             probe.state.clearSampleSize();
         }
         probe.saveState();
+        for (Probe other : probes.getProbes()) {
+            if (other != probe && other instanceof IncidentProbe incidentProbe) {
+                incidentProbe.suspendPeriods(computeFirstDrawMillis(startMillis));
+            }
+        }
         return probe;
     }
 

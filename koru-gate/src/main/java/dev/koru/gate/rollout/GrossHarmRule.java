@@ -120,8 +120,11 @@ final class GrossHarmRule {
         }
     }
 
-    /** Adds a counted event, on any model, to the levels. */
-    void addLevelEvent(int cohort, int metric) {
+    /** Adds a counted event to the levels, unless it may be the harm of another rollout's model. */
+    void addLevelEvent(int cohort, int metric, boolean onCandidate) {
+        if (!onCandidate && context.assignments.isExcluded(cohort)) {
+            return;
+        }
         int[] scopes = layout.getScopes(cohort);
         for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
             detectors[getIndex(scopes[position], metric)].windowCount++;
@@ -211,7 +214,9 @@ final class GrossHarmRule {
         windowStartMillis = context.getTimeMillis();
         double[] expectedCounts = new double[detectors.length];
         for (int cohort = 0; cohort < layout.getCohortCount(); cohort++) {
-            double seconds = window.getWorkingSeconds(cohort);
+            double seconds = context.assignments.isExcluded(cohort)
+                    ? window.getModelSeconds(cohort, true)
+                    : window.getWorkingSeconds(cohort);
             int[] scopes = layout.getScopes(cohort);
             for (int metric = 0; metric < metricCount; metric++) {
                 for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {

@@ -380,6 +380,19 @@ final class IncidentProbe extends Probe {
         super.startPeriod(decision);
     }
 
+    /**
+     * Moves every cohort to the old model, discards the period, and draws no other before {@code nextDrawMillis}. A reversal is not
+     * interrupted, because it reads its phase from the switches, and ends a return as soon as the events recur.
+     */
+    void suspendPeriods(long nextDrawMillis) {
+        if (state.getPeriodMillis() > 0 || state.getSampleSize() > 0) {
+            assignArm(streamCohorts().toArray(), Assignments.Arm.OLD);
+            experiment.endPeriod();
+            state.setNextDrawMillis(nextDrawMillis);
+            saveState();
+        }
+    }
+
     /** A draw also omits frozen cohorts, so those that the last one gave the candidate would keep it until the freeze ends. */
     private void revertFrozenCohorts(Decision decision) {
         int[] cohorts = streamSample()
@@ -513,7 +526,7 @@ final class IncidentProbe extends Probe {
      * evidence that takes.
      */
     boolean pointsToCandidate() {
-        if (state.hasSurge() || (state.getFloodRate() > 0 && state.getPeriodMillis() == 0)) {
+        if (state.hasSurge() || isReversingFlood()) {
             // No period has compared the models since the flood.
             return true;
         }
@@ -533,6 +546,16 @@ final class IncidentProbe extends Probe {
                         > Math.min(
                                 MAX_LEAVING_LOG_RATIO,
                                 LEAVING_LOG_RATIO_MILLIS / (double) Math.max(1, getElapsedMillis()));
+    }
+
+    /** The rate of the flood is saved only after the first period. */
+    private boolean isReversingFlood() {
+        int[] cohorts = streamCohorts().toArray();
+        return state.getPeriodMillis() == 0
+                && (state.getFloodRate() > 0
+                        || (cohorts.length > 0
+                                && FloodReversal.findRunning(context, state, cohorts)
+                                        .isPresent()));
     }
 
     @Override

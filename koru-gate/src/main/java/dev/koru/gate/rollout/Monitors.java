@@ -105,7 +105,7 @@ final class Monitors implements CountListener {
         looks.addEvent(cohort, metric, kind, onCandidate, inWashout);
         rateRule.addEvent(cohort, metric, kind, onCandidate, inWashout);
         if (kind.isCounted()) {
-            grossHarm.addLevelEvent(cohort, metric);
+            grossHarm.addLevelEvent(cohort, metric, onCandidate);
             cohortRule.addEvent(cohort, metric);
             siteRule.addEvent(cohort, metric, onCandidate, inWashout);
         }

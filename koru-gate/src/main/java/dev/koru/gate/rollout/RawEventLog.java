@@ -28,6 +28,10 @@ final class RawEventLog {
         }
     }
 
+    void inheritEvents(RawEventLog previous) {
+        log.inheritEvents(previous.log);
+    }
+
     /** Returns the time from which the log has every event of {@code metric}. */
     long getCompleteSinceMillis(int metric) {
         return log.getCompleteSinceMillis(metric);

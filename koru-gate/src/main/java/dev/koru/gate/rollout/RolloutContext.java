@@ -75,6 +75,14 @@ final class RolloutContext {
         return assignments.isProbed(cohort) ? Optional.ofNullable(probesByCohort[cohort]) : Optional.empty();
     }
 
+    /** Continues the logs of a gate that had the first cohorts of this one. A {@link FloodReversal} reads its evidence from them. */
+    void inheritLogs(RolloutContext previous) {
+        eventLog.inheritEvents(previous.eventLog);
+        recountLog.inheritEvents(previous.recountLog);
+        rawEventLog.inheritEvents(previous.rawEventLog);
+        workLog.inheritSamples(previous.workLog);
+    }
+
     long getTimeMillis() {
         return observations.getTimeMillis();
     }

@@ -83,6 +83,15 @@ final class WorkLog {
         samples.add(readSample());
     }
 
+    /** Continues {@code previous}, whose cohorts are the first of this log. The others have no earlier working time. */
+    void inheritSamples(WorkLog previous) {
+        System.arraycopy(previous.firstSeconds, 0, firstSeconds, 0, previous.firstSeconds.length);
+        samples.clear();
+        previous.samples.forEach(sample ->
+                samples.add(new Sample(sample.timeMillis, Arrays.copyOf(sample.seconds, firstSeconds.length))));
+        recordSample(1);
+    }
+
     /** Starts a cohort's log when it is first published, which after a restart is later than the first sample. */
     void startCohort(int cohort) {
         if (Double.isNaN(firstSeconds[2 * cohort + 1])) {

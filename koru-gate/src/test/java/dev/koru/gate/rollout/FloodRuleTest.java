@@ -10,6 +10,7 @@ import dev.koru.gate.count.PartitionCounter;
 import dev.koru.protocol.wire.GateHold;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -262,6 +263,26 @@ class FloodRuleTest {
 
         floodThreeRobots(fleet, fleet.listCandidateCohortIds().get(5), FLOOD_RATIO);
         fleet.awaitNotice(GateStep.Notice.Kind.KIND_PROBE_STARTED, REVERT_TIMEOUT);
+    }
+
+    @Test
+    void takesNoFloodsOfALaterRolloutForObstructions() {
+        SimulatedFleet fleet = new SimulatedFleet(4, 1);
+        fleet.hourlyTakeoverCount = 1;
+        fleet.importHistory(age -> 1);
+        floodThreeRobots(fleet, 0, 1);
+        fleet.startWatch(createSpec());
+        BitSet takenIds = new BitSet();
+        takenIds.set(0, 2);
+        fleet.gate.setExcludedCohorts(takenIds);
+        for (int cohortId : takenIds.stream().toArray()) {
+            floodThreeRobots(fleet, cohortId, 600);
+            fleet.runFor(Duration.ofMinutes(2));
+        }
+
+        floodThreeRobots(fleet, 9, 600);
+
+        fleet.awaitNotice(GateStep.Notice.Kind.KIND_PROBE_STARTED, Duration.ofMinutes(2));
     }
 
     private static void floodThreeRobots(SimulatedFleet fleet, int cohortId, double ratio) {

@@ -43,6 +43,31 @@ class RestartedHoldsTest {
                 .flatMap(harm -> LongStream.rangeClosed(1, 4).mapToObj(seed -> Arguments.of(harm, seed)));
     }
 
+    @Test
+    void leaderThatReturnsReadsTheCountsForThreeSecondsBeforeItAdvances() {
+        SimulatedFleet fleet = new SimulatedFleet(6, 1);
+        fleet.importHistory(age -> 1);
+        fleet.start(createSpec(0.25, 0.5));
+        fleet.gate.setAdvanceAllowed(false);
+        fleet.runFor(Duration.ofHours(1));
+        FleetCounts counts = new FleetCounts();
+        counts.applyUpdate(0, fleet.gate.getSummaries().createUpdate(0), fleet.nowMillis);
+        try (Gate leader = new Gate(fleet.gate.getPlan(), counts, fleet.nowMillis)) {
+            leader.restore(fleet.gate.getSaved(), fleet.nowMillis);
+            leader.decide(fleet.nowMillis, fleet.gate.getConditions(), 1);
+            fleet.runFor(Duration.ofMinutes(1));
+            counts.applyUpdate(0, fleet.gate.getSummaries().createUpdate(0), fleet.nowMillis);
+            leader.restore(fleet.gate.getSaved(), fleet.nowMillis);
+            leader.observe(fleet.nowMillis);
+
+            assertThat(leader.decide(fleet.nowMillis, FRESH_DATA, 1).filter(GateStep::hasAdvance))
+                    .isEmpty();
+            leader.restore(fleet.gate.getSaved(), fleet.nowMillis);
+            assertThat(leader.decide(fleet.nowMillis + 10_000, FRESH_DATA, 1).filter(GateStep::hasAdvance))
+                    .isPresent();
+        }
+    }
+
     /** The fleets have the same events, and only the second one's gate restarts. */
     @ParameterizedTest
     @MethodSource("listTrials")

@@ -27,6 +27,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Robots that send one summary a second through the production entry, and obey the gate. Six cohorts of 12 per site. */
 final class SimulatedFleet {
@@ -53,6 +54,9 @@ final class SimulatedFleet {
 
     /** While set, summaries queue up instead of arriving. */
     boolean stalled;
+
+    /** While not null, the gate's steps are added to this list instead of being saved. */
+    private @Nullable List<GateStep> refusedSteps;
 
     private final List<GateCohort> cohorts;
     private final RobotSecond[] robots;
@@ -172,6 +176,14 @@ final class SimulatedFleet {
         return false;
     }
 
+    /** Runs the fleet without saving any step, until the gate has proposed one that passes {@code filter}. */
+    void refuseStepsUntil(Predicate<GateStep> filter, Duration timeout) {
+        List<GateStep> refused = new ArrayList<>();
+        refusedSteps = refused;
+        assertThat(runUntil(() -> refused.stream().anyMatch(filter), timeout)).isTrue();
+        refusedSteps = null;
+    }
+
     void runFor(Duration duration) {
         runUntil(() -> false, duration);
     }
@@ -187,7 +199,11 @@ final class SimulatedFleet {
             for (RobotSecond robot : robots) {
                 runSecond(robot);
             }
-            gate.advanceTime(nowMillis).ifPresent(steps::add);
+            if (refusedSteps == null) {
+                gate.advanceTime(nowMillis).ifPresent(steps::add);
+            } else {
+                gate.peekStep(nowMillis).ifPresent(refusedSteps::add);
+            }
         }
         return condition.getAsBoolean();
     }
