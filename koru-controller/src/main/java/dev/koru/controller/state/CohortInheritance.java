@@ -84,6 +84,8 @@ final class CohortInheritance {
                     ? Lineages.getLineage(lineages, cohortId)
                     : LostCohorts.applyDeferredRevocations(state, cohortId, initial);
             Lineage inherited = findTemplate(cohortId)
+                    .filter(template ->
+                            !existed || !hasSixthLevel || !WatchCopies.isExcluded(state, template, cohortId))
                     .map(template -> portableTemplates.computeIfAbsent(template, this::removeLocalRevocations))
                     .map(template -> template.toBuilder()
                             .setCopiedAfterRestore(template.getPromotionsCount() == 0)

@@ -2,6 +2,7 @@ package dev.koru.controller.state;
 
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.DecisionRecord;
+import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.RolloutRecordOrBuilder;
 import java.util.BitSet;
@@ -21,6 +22,14 @@ public final class WatchCopies {
                 Rollouts.getTargetCohorts(rollout));
         return Cohorts.toSet(
                 copies.stream().filter(cohortId -> state.getInventory().getCohortRobotCounts(cohortId) > 0));
+    }
+
+    /** Returns whether the known-good model of {@code template} has a watch that has excluded the cohort, and would not cover its copy. */
+    static boolean isExcluded(ControllerStateOrBuilder state, Lineage template, int cohortId) {
+        return state.getRolloutsList().stream()
+                .anyMatch(rollout -> rollout.getId() == Lineages.getPromotingRolloutId(template)
+                        && Rollouts.isWatched(rollout)
+                        && rollout.getExcludedCohortIdsList().contains(cohortId));
     }
 
     /** Returns the targets without the copies that are members. Whoever started the rollout had no rights to those. */

@@ -145,6 +145,7 @@ final class ReferenceFleet {
         final Set<Integer> reached = new HashSet<>();
         final Set<Integer> exposed = new HashSet<>();
         final Set<Integer> rolledBack = new HashSet<>();
+        final Set<Integer> excluded = new HashSet<>();
         /** A rollback can still name these, and only a retry gives them the model again. */
         final Set<Integer> withdrawn = new HashSet<>();
 
@@ -177,6 +178,7 @@ final class ReferenceFleet {
 
         void excludeCohorts(Set<Integer> cohortIds) {
             boolean hadMembers = !members.isEmpty();
+            cohortIds.stream().filter(members::contains).forEach(excluded::add);
             removeCohorts(cohortIds);
             if (hadMembers && members.isEmpty()) {
                 endWith(RolloutState.CANCELLED);
@@ -583,7 +585,12 @@ final class ReferenceFleet {
                                         && cohorts.get(cohortId).revoked.contains(largest.getLastKnownGood()))
                                 .isEmpty()))
                 .or(() -> origin)
-                .filter(cohort -> !empty.revoked.contains(cohort.getLastKnownGood()));
+                .filter(cohort -> !empty.revoked.contains(cohort.getLastKnownGood()))
+                .filter(cohort -> cohort.history.stream()
+                        .limit(1)
+                        .noneMatch(entry -> entry.release != null
+                                && entry.release.watched
+                                && entry.release.excluded.contains(cohorts.indexOf(empty))));
         Group template = copied.orElse(empty);
         Group filled = new Group(empty.site, empty.task);
         template.history.stream()

@@ -110,8 +110,8 @@ class InterruptedConfirmationTest {
         fleet.runFor(Duration.ofSeconds(40));
         assertThat(fleet.listCandidateCohortIds()).anyMatch(id -> id < COHORTS_PER_SITE);
 
-        fleet.setBehavior(
-                robot -> robot.takeoverFactor = shared || robot.onCandidate || robot.secondsSinceAssignment < 30 ? 12 : 1);
+        fleet.setBehavior(robot ->
+                robot.takeoverFactor = shared || robot.onCandidate || robot.secondsSinceAssignment < 30 ? 12 : 1);
 
         fleet.runUntil(() -> !fleet.gate.isOnCandidate(71), Duration.ofSeconds(10));
         assertThat(fleet.listCandidateCohortIds()).isEmpty();
