@@ -151,6 +151,24 @@ class ReportExportTest {
         assertThat(countSpooledReports(cluster)).isEqualTo(Map.of("r0", 2L, "r1", 1L));
     }
 
+    /** A process that resumes reads the views of its pause one after another. */
+    @Test
+    void datesAMissedImportThatArrivesAfterTheEntryOfAnEarlierOne() throws IOException {
+        IngestCluster cluster = new IngestCluster(4);
+        cluster.storeReports(TestFleet.createReportFrame(0, 1, 1));
+        List<String> nodeNames = List.copyOf(cluster.getAssignedNodes());
+        nodeNames.forEach(name -> cluster.getMachine(name).pause());
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        moveRobot(cluster, 1, Duration.ZERO);
+        cluster.simulation.runFor(Duration.ofSeconds(110));
+        nodeNames.forEach(name -> cluster.getMachine(name).resume());
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+
+        moveRobot(cluster, 0, Duration.ofMinutes(-1));
+
+        assertThat(countSpooledReports(cluster)).isEqualTo(Map.of("r0", 2L, "r1", 1L));
+    }
+
     /** Stores two reports of robot 0 that are 90 s and 30 s old. */
     private static Map<String, Long> countSpooledReports(IngestCluster cluster) {
         ReportRow.Builder[] spooled = {TestFleet.createReportFrame(0, 2, 1), TestFleet.createReportFrame(0, 3, 1)};

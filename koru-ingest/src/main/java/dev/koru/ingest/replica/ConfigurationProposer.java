@@ -49,9 +49,6 @@ final class ConfigurationProposer {
 
     private RecentMoves observedMoves = RecentMoves.getDefaultInstance();
 
-    /** The last entry that this replica proposed for one of several missed imports. */
-    private PartitionConfiguration lastPartialChange = PartitionConfiguration.getDefaultInstance();
-
     private boolean proposing;
     private boolean failed;
 
@@ -149,9 +146,6 @@ final class ConfigurationProposer {
         } else if (datesMoves) {
             change.setMoveEpochMillis(limitMoveTime(view.settings().getMoveEpochMillis(), earliestMoveMillis));
         }
-        if (imports.size() > 1) {
-            lastPartialChange = change.clone().clearInventory().build();
-        }
         log.proposeEntry(PartitionEntry.newBuilder()
                         .setConfiguration(Compression.compress(change.build().toByteString())))
                 .whenCompleteAsync((result, failure) -> completeProposal(failure), context.eventLoop());
@@ -162,11 +156,7 @@ final class ConfigurationProposer {
      * this replica's view was current and lacked it.
      */
     private long limitMoveTime(long moveEpochMillis, OptionalLong earliestMillis) {
-        // The departures of a partial change have the time of its entry, which follows all missed imports.
-        long previousMillis = log.getState().getConfiguration().getStamp().equals(lastPartialChange.getStamp())
-                ? lastPartialChange.getMoveEpochMillis()
-                : log.getState().getRobots().getLastDepartureEpochMillis();
-        long limitedMillis = Math.max(moveEpochMillis, previousMillis);
+        long limitedMillis = Math.max(moveEpochMillis, log.getState().getRobots().getLastMoveEpochMillis());
         if (earliestMillis.isEmpty()) {
             return limitedMillis;
         }

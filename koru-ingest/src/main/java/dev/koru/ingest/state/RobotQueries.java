@@ -49,9 +49,9 @@ public final class RobotQueries {
         return state.robots.hasRobot(robotName);
     }
 
-    /** Returns the time of the entry that last moved a robot, or {@link Long#MIN_VALUE}. */
-    public long getLastDepartureEpochMillis() {
-        return state.robots.getLastDepartureEpochMillis();
+    /** Returns the time of the import that last moved a robot, which can precede its entry, or {@link Long#MIN_VALUE}. */
+    public long getLastMoveEpochMillis() {
+        return state.robots.getLastMoveEpochMillis();
     }
 
     /** {@code fleet} must be of the configuration's generation, or empty. Any thread may use the result. */

@@ -31,6 +31,7 @@ final class RobotTable {
     private @Nullable RobotState[] robotsById = {};
     private int[] slotsById = {};
     private long lastDepartureEpochMillis = Long.MIN_VALUE;
+    private long lastMoveEpochMillis = Long.MIN_VALUE;
     private List<RobotState> identifiedRobots = List.of();
     private RobotGroups groups = new RobotGroups(List.of());
     private final BitSet slotsWithOtherSites = new BitSet();
@@ -89,8 +90,12 @@ final class RobotTable {
             if (hasMoved && robot.slot != RobotRows.NO_SLOT) {
                 getRobotForChange(robot.slot).recordDeparture(departureTime, maxDepartureAgeMillis);
             }
-            robot.departures.forEach(departure ->
-                    lastDepartureEpochMillis = Math.max(lastDepartureEpochMillis, departure.getEpochMillis()));
+            for (CohortDeparture departure : robot.departures) {
+                lastDepartureEpochMillis = Math.max(lastDepartureEpochMillis, departure.getEpochMillis());
+                lastMoveEpochMillis = Math.max(
+                        lastMoveEpochMillis,
+                        departure.hasImportEpochMillis() ? departure.getImportEpochMillis() : departure.getEpochMillis());
+            }
             robot.cohortId = inventory.getRobotCohortIds(index);
             slotsById[robot.id] = robot.slot;
             robotsById[robot.id] = robot;
@@ -120,6 +125,10 @@ final class RobotTable {
     /** Returns a time after which no robot has left a cohort. */
     long getLastDepartureEpochMillis() {
         return lastDepartureEpochMillis;
+    }
+
+    long getLastMoveEpochMillis() {
+        return lastMoveEpochMillis;
     }
 
     RobotGroups getGroups() {
