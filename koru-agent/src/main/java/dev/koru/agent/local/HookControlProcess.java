@@ -207,9 +207,9 @@ public final class HookControlProcess extends LocalControlProcess {
     }
 
     @Override
-    void submitReport(SocketClient client, Runnable submission) {
+    void submitReport(SocketClient client, int intervalMillis, boolean confirm, Runnable submission) {
         detectEndOfPreviousRevert();
-        restartDetector.submitReport(client, submission);
+        restartDetector.submitReport(client, intervalMillis, confirm, submission);
     }
 
     @Override
@@ -489,7 +489,7 @@ public final class HookControlProcess extends LocalControlProcess {
     private void startHook(List<String> command, Map<String, String> variables, Duration timeout, IntConsumer onExit) {
         execution = hookRunner.startHook(command, variables, timeout, exitCode -> {
             execution = null;
-            restartDetector.stopDetection(exitCode == 0);
+            restartDetector.stopDetection(exitCode != DECLINED_EXIT_CODE && exitCode < MIN_ABNORMAL_EXIT_CODE);
             // The result of a hook is void if the watchdog has acted meanwhile.
             updateWatchdog();
             if (!switchDue) {

@@ -53,7 +53,7 @@ public abstract sealed class LocalControlProcess implements ControlProcess
     }
 
     /** Runs the {@code submission} of a report once its model is known. The order of all reports is kept. */
-    void submitReport(SocketClient client, Runnable submission) {
+    void submitReport(SocketClient client, int intervalMillis, boolean confirm, Runnable submission) {
         submission.run();
     }
 

@@ -101,7 +101,7 @@ public final class RequestDispatcher {
         } else {
             control.onReport(healthReport);
             long endMillis = reportClock.estimateEndMillis(client, healthReport.intervalMillis(), burstLineCount);
-            control.submitReport(client, () -> {
+            control.submitReport(client, healthReport.intervalMillis(), report.confirm(), () -> {
                 agent.submitReport(healthReport, endMillis);
                 confirmation.run();
             });

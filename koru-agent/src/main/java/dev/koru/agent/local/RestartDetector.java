@@ -21,6 +21,12 @@ final class RestartDetector {
     /** Allows for a report every second or two. An exit handler may be waiting for its confirmation. */
     private static final long DEFERRAL_TIMEOUT_MILLIS = 2500;
 
+    /** Without a confirmation, a deferral outlasts the report's interval by this margin, up to the maximum. */
+    private static final long INTERVAL_MARGIN_MILLIS = 1500;
+
+    /** An older report would be flagged late. */
+    private static final long MAX_DEFERRAL_MILLIS = 9000;
+
     private static final int MAX_DEFERRED_REPORTS = 1024;
 
     private record DeferredReport(SocketClient client, Runnable submission) {}
@@ -42,6 +48,7 @@ final class RestartDetector {
     private Set<SocketClient> previousReporters = Set.of();
 
     private boolean previousProgramExited;
+    private long deferralDeadlineMillis;
 
     /** {@code onRestart} runs between the submissions of the old program's reports and those of the new one's. */
     RestartDetector(EventLoop eventLoop, Runnable onRestart) {
@@ -54,9 +61,9 @@ final class RestartDetector {
         previousReporters = Set.copyOf(reporters);
     }
 
-    /** If the hook has {@code succeeded}, a new connection that is still open belongs to the new program. */
-    void stopDetection(boolean succeeded) {
-        if (succeeded && !firstReportTimesMillis.isEmpty()) {
+    /** If the hook has {@code completed}, even with a failure, a new connection that is still open belongs to the new program. */
+    void stopDetection(boolean completed) {
+        if (completed && !firstReportTimesMillis.isEmpty()) {
             completeRestart(firstReportTimesMillis.keySet());
         }
         previousReporters = Set.of();
@@ -65,7 +72,7 @@ final class RestartDetector {
         flushReports();
     }
 
-    void submitReport(SocketClient client, Runnable submission) {
+    void submitReport(SocketClient client, int intervalMillis, boolean confirm, Runnable submission) {
         if (!reporters.add(client)) {
             lastingReporters.add(client);
         }
@@ -79,8 +86,13 @@ final class RestartDetector {
             stopDetection(false);
         } else if ((!isNew && deferredReports.size() == 1) || deferredReports.size() >= MAX_DEFERRED_REPORTS) {
             flushReports();
-        } else if (!deferralTimer.isPending()) {
-            deferralTimer.setDelay(DEFERRAL_TIMEOUT_MILLIS);
+        } else if (confirm || !deferralTimer.isPending()) {
+            long nextReportMillis =
+                    confirm ? 0 : Math.min(MAX_DEFERRAL_MILLIS, intervalMillis + INTERVAL_MARGIN_MILLIS);
+            long deadlineMillis = nowMillis + Math.max(DEFERRAL_TIMEOUT_MILLIS, nextReportMillis);
+            deferralDeadlineMillis =
+                    deferralTimer.isPending() ? Math.min(deferralDeadlineMillis, deadlineMillis) : deadlineMillis;
+            deferralTimer.setDeadline(deferralDeadlineMillis);
         }
     }
 

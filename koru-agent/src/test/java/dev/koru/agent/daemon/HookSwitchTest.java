@@ -162,6 +162,27 @@ class HookSwitchTest implements ControlProcess.Listener {
         checksBlocked = false;
     }
 
+    /** The hook has started the old model, and watches it. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void reportsOfARestartedAgentHaveTheOldModelOnceTheWatchdogHasStartedIt() throws Exception {
+        runModel("good");
+        runCandidate("good");
+        writeHook("activate", "switch; touch started; await release");
+        CompletableFuture<?> unused = callOnLoop(control::prepareExit);
+        waitForFile("started");
+        environment.close();
+        startAgent();
+        reportSocket = new ReportSocket(directory, environment, eventLoop, control);
+        assignModel("good");
+
+        reportSocket.connectAndReport();
+
+        boolean hasCandidate = callOnLoop(control::isPreviousRevertRunning);
+        Files.createFile(directory.resolve("release"));
+        assertAll(() -> assertThat(hasCandidate).isFalse());
+    }
+
     @Test
     void resumedAgentEndsTheRevertOfItsOwnWatchdog() throws Exception {
         runModel("good");
@@ -293,6 +314,49 @@ class HookSwitchTest implements ControlProcess.Listener {
     }
 
     @Test
+    void firstReportOfAProgramWithALongIntervalWaitsForItsSecond() throws Exception {
+        SocketChannel previous = startReporter();
+        startSlowSwitch("new", "switch; touch started; await release");
+        ReportSocket.closeConnection(previous);
+        SocketChannel restarted = reportSocket.connectAndReport(5000, false);
+
+        eventLoop.pauseClock(5000);
+        Thread.sleep(3000);
+        ReportSocket.sendReport(restarted);
+
+        assertThat(events).contains("started new after report 2");
+    }
+
+    @Test
+    void longIntervalDelaysNoConfirmation() throws Exception {
+        SocketChannel previous = startReporter();
+        startSlowSwitch("new", "touch started; await release; switch");
+        ReportSocket.closeConnection(previous);
+        SocketChannel exitHandler = reportSocket.connectAndReport(60_000, false);
+        ReportSocket.sendReport(exitHandler, 60_000, true);
+
+        eventLoop.pauseClock(2500);
+        waitUntil(() -> callOnLoop(reportSocket::getReportCount) == 4);
+
+        assertThat(events).noneMatch(event -> event.startsWith("started"));
+    }
+
+    /** Until its confirmation, the program looks like an exit handler. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void firstReportOfAProgramThatAwaitsConfirmationsCountsForTheNewModel() throws Exception {
+        SocketChannel previous = startReporter();
+        startSlowSwitch("new", "switch; touch started; await release");
+        ReportSocket.closeConnection(previous);
+        reportSocket.connectAndReport(1000, true);
+
+        eventLoop.pauseClock(2500);
+        waitUntil(() -> callOnLoop(reportSocket::getReportCount) == 3);
+
+        assertAll(() -> assertThat(events).contains("started new after report 2"));
+    }
+
+    @Test
     void onlyReportOfTheNewProgramBeforeTheExitOfTheHookCountsForTheNewModel() throws Exception {
         SocketChannel previous = startReporter();
         startSlowSwitch("new", "switch; touch started; await release");
@@ -327,7 +391,10 @@ class HookSwitchTest implements ControlProcess.Listener {
         waitUntil(() -> events.contains("running good"));
 
         assertThat(callOnLoop(reportSocket::getReportCount)).isEqualTo(2 + reportCount);
-        assertThat(events).noneMatch(event -> event.startsWith("started"));
+        // The deferred report can have the event that made the hook fail.
+        assertThat(events)
+                .filteredOn(event -> event.startsWith("started"))
+                .isEqualTo(exitCode == 1 && reportCount == 1 ? List.of("started new after report 2") : List.of());
     }
 
     @Test

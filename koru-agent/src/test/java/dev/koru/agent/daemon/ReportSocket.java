@@ -33,7 +33,7 @@ import java.util.concurrent.CompletableFuture;
 /** A real control socket for a control process under test. Its agent never starts, and only collects the reports. */
 final class ReportSocket implements Closeable {
     private static final String REPORT =
-            "{\"type\":\"report\",\"working\":true,\"interval_millis\":1000}\n{\"type\":\"get_status\"}\n";
+            "{\"type\":\"report\",\"working\":true,\"interval_millis\":%d,\"confirm\":%b}\n{\"type\":\"get_status\"}\n";
 
     private final Path path;
     private final Agent agent;
@@ -63,14 +63,22 @@ final class ReportSocket implements Closeable {
     }
 
     SocketChannel connectAndReport() throws IOException {
+        return connectAndReport(1000, false);
+    }
+
+    SocketChannel connectAndReport(int intervalMillis, boolean confirm) throws IOException {
         SocketChannel connection = SocketChannel.open(UnixDomainSocketAddress.of(path));
-        sendReport(connection);
+        sendReport(connection, intervalMillis, confirm);
         return connection;
     }
 
     /** Returns once the agent has read the report. */
     static void sendReport(SocketChannel connection) throws IOException {
-        connection.write(StandardCharsets.UTF_8.encode(REPORT));
+        sendReport(connection, 1000, false);
+    }
+
+    static void sendReport(SocketChannel connection, int intervalMillis, boolean confirm) throws IOException {
+        connection.write(StandardCharsets.UTF_8.encode(REPORT.formatted(intervalMillis, confirm)));
         assertThat(new BufferedReader(Channels.newReader(connection, StandardCharsets.UTF_8)).readLine())
                 .contains("status");
     }

@@ -156,7 +156,8 @@ final class ConfigurationProposer {
      * this replica's view was current and lacked it.
      */
     private long limitMoveTime(long moveEpochMillis, OptionalLong earliestMillis) {
-        long limitedMillis = Math.max(moveEpochMillis, log.getState().getRobots().getLastMoveEpochMillis());
+        long limitedMillis =
+                Math.max(moveEpochMillis, log.getState().getRobots().getLastMoveEpochMillis());
         if (earliestMillis.isEmpty()) {
             return limitedMillis;
         }

@@ -94,7 +94,9 @@ final class RobotTable {
                 lastDepartureEpochMillis = Math.max(lastDepartureEpochMillis, departure.getEpochMillis());
                 lastMoveEpochMillis = Math.max(
                         lastMoveEpochMillis,
-                        departure.hasImportEpochMillis() ? departure.getImportEpochMillis() : departure.getEpochMillis());
+                        departure.hasImportEpochMillis()
+                                ? departure.getImportEpochMillis()
+                                : departure.getEpochMillis());
             }
             robot.cohortId = inventory.getRobotCohortIds(index);
             slotsById[robot.id] = robot.slot;
