@@ -22,4 +22,4 @@ so one of two fleets that look alike gets the wrong settings. Leaving both unwat
 `RestoreTest.rolloutThatFollowedTheBackupIsWatchedAndCanBeRolledBack`. Expected to fail in `ReconstructedRolloutsTest`: `firstRolloutThatNoNodeReturnsStaysInShadowMode`, and `downgradeThatOnlyAViewReturnsIsWatched`, for which nothing was built.
 
 **Cost.** Log rules and state fields of feature levels 4 and 6, and a specification for each monitored rollout in the view. The plans stay in the state if no baseline uses them.
-A new plan's history includes the time on the model, and [the watch waits for one](rebuild-rolls-back-good-model.md). The watch counts no critical events. A lost downgrade to a model of the history is watched only if the node's own log has it.
+A new plan's history includes the time on the model, and [the watch waits for one](rebuild-probes-good-model.md). The watch counts no critical events. A lost downgrade to a model of the history is watched only if the node's own log has it.

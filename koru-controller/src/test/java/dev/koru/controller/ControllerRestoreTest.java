@@ -390,6 +390,19 @@ class ControllerRestoreTest {
     }
 
     @Test
+    void watchAfterARebuildRollsBackGrossHarmWithoutAnImportedHistory() throws IOException {
+        rebuildWithLostPromotion();
+        setBaseline("v2");
+        cluster.runSeconds(180);
+
+        cluster.getEdge().setTakeoverFactors(cohortId -> isRunning(cohortId, "v2") ? 100 : 1);
+        cluster.runSeconds(30);
+
+        assertThat(IntStream.range(0, 40)).allMatch(cohortId -> isRunning(cohortId, "v1"));
+        assertThat(cluster.listDecisions()).extracting(Decision::kind).contains(DecisionKind.ROLLBACK);
+    }
+
+    @Test
     void cohortsOfALaterBaselineAreWatchedAgainstTheirOwnHistory() throws IOException {
         rebuildWithLostPromotion();
         IntUnaryOperator usualFactors = cohortId -> cohortId < Inventories.COHORTS_PER_SITE ? 1 : 20;

@@ -35,10 +35,12 @@ public final class RolloutAdopter {
     private static final Logger LOG = LoggerFactory.getLogger(RolloutAdopter.class);
     private static final Duration REVIEW_PERIOD = Duration.ofSeconds(1);
 
-    /** A reconstructed rollout can wait hours for its history, and each review reads that of every partition. */
+    /** A reconstructed rollout of an idle fleet can wait hours for its history, and each review reads that of every partition. */
     private static final Duration HISTORY_POLL_PERIOD = Duration.ofSeconds(10);
 
-    private static final Duration MIN_WORKING_TIME = Duration.ofHours(4);
+    /** Harm that begins before the plan becomes part of its history, so this must be short. */
+    private static final Duration MIN_WORKING_TIME = Duration.ofMinutes(2);
+
     private static final int MIN_DAY_COUNT = 3;
 
     private final Replica replica;

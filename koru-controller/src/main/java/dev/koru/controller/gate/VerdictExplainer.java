@@ -66,7 +66,7 @@ final class VerdictExplainer {
                 holds.map(listed -> listed.stream().map(this::describeHold).toList())
                         .orElse(List.of(
                                 rollout.getReconstructed() && !gate.hasPlan()
-                                        ? "The watch judges nothing until most of its robots have four hours of report history. To supply that, run: koru fleet import-history FILE"
+                                        ? "The watch judges nothing until most of its robots have two working minutes of report history."
                                         : "The gate is loading its plan.")));
         // Like an approval, a freeze window is no verdict on the model, and has an option of its own.
         Explanation.Verdict verdict =
