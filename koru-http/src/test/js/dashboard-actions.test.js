@@ -85,7 +85,10 @@ for (const [cause, stamp, isOffered] of [
     await page.route("**/v1/rollouts", (route) =>
       route.fulfill({ json: { items: [{ ...status, state: "rolled_back", stamp }] } }),
     );
-    await page.route("**/v1/decisions?*", (route) => route.fulfill({ json: { items: decisions.splice(0) } }));
+    await page.route("**/v1/decisions?*", (route) => {
+      const afterSequence = Number(new URL(route.request().url()).searchParams.get("after_sequence") ?? -1);
+      return route.fulfill({ json: { items: decisions.filter(({ sequence }) => sequence > afterSequence) } });
+    });
     await page.reload();
     await page.locator("#timeline").getByText("ended").waitFor();
     assert.equal(await page.getByRole("button", { name: "Roll back" }).isVisible(), isOffered);

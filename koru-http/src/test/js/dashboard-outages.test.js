@@ -186,5 +186,6 @@ test("an open page drops the decisions that a restore has erased", async () => {
   await page.getByRole("heading", { name: "restored rolled back" }).waitFor();
   await page.locator("#timeline").getByText("rollback", { exact: true }).waitFor();
   assert.doesNotMatch(await page.locator("#timeline").innerText(), /erased by the restore/);
-  assert.ok(await page.locator("#rollback").isHidden());
+  // Robots can have a promotion that the restore lost, so the rollout can still be rolled back.
+  assert.ok(await page.locator("#rollback").isVisible());
 });
