@@ -1,13 +1,12 @@
-# A later rollout's flood rolls back its watched predecessor in a probed cohort
+# A later rollout's flood rolled back its watched predecessor
 
-**Found by** a model tester of the gate's fixes. `8cbf5586` has it too.
+**Found by** a model tester of the gate's fixes.
 
-**Symptom.** An unrelated flood started a probe of a good, promoted model in one cohort. A later model then flooded that cohort, and its flood outlasted the switch by 25 s. The promoted model was rolled back there.
+**Symptom.** A later model flooded a cohort, and the flood outlasted the switch by 25 s. That started a probe of the good, promoted model. After a second such flood, the promoted model was rolled back in that cohort.
 
-**Cause.** A cohort that a later rollout releases has the promoted model for up to a second, until `Probe.readmitCohorts` takes it back. `FloodReversal` takes that switch for the end of its own return,
-and the events of that second for a flood that has come back with the model.
+**Cause.** A cohort that a later rollout releases has the promoted model for up to a second, until the watch's probe takes it back. The flood's reversal took that switch for the end of its own return,
+and the events of that second for a flood that had come back with the model.
 
-**Open.** A fix is possible: before its first random period, the probe takes the cohort back without recording a switch. That passed the gate's unit tests and one run with real processes.
-It is not included, because it changes verdicts, and the gate's error rates have not been measured with it.
+**Fix.** Before its first random period, a probe takes such a cohort back without recording a switch.
 
-**Test.** `InterruptedConfirmationTest.keepsAPromotedModelAfterALaterModelsFloodInAProbedCohort` is an expected failure.
+**Test.** `InterruptedConfirmationTest.judgesAFloodOnlyOnItsOwnReturnIfALaterRolloutTakesTheCohort`.

@@ -211,6 +211,15 @@ final class Assignments {
         }
     }
 
+    /** Puts {@code cohort}, which a later rollout has just released, back into a probe's old arm without recording a switch. */
+    void resumeOldArm(int cohort) {
+        states[cohort].probeArm = Arm.OLD;
+        if (states[cohort].onCandidate) {
+            startWashout(cohort);
+        }
+        applyChange(cohort, true);
+    }
+
     /** Puts {@code cohort} on the old model for good. */
     void revertCohort(int cohort) {
         states[cohort].revertedByGate = true;

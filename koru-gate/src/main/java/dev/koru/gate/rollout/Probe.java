@@ -166,9 +166,15 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
         nextReadmissionMillis = context.getTimeMillis() + READMISSION_INTERVAL_MILLIS;
         for (int index = 0; index < state.getCohortsCount(); index++) {
             int cohort = state.getCohorts(index);
-            if (context.assignments.isOnCandidate(cohort) && !context.assignments.isProbed(cohort)) {
-                context.assignments.setProbeArm(
-                        cohort, Assignments.Arm.ofModel(index >= getSampleSize() || !decision.canRedraw(cohort)));
+            if (!context.assignments.isOnCandidate(cohort) || context.assignments.isProbed(cohort)) {
+                continue;
+            }
+            boolean keepsCandidate = index >= getSampleSize() || !decision.canRedraw(cohort);
+            if (!keepsCandidate && state.getPeriodMillis() == 0) {
+                // A FloodReversal would take a recorded switch for the end of its return.
+                context.assignments.resumeOldArm(cohort);
+            } else {
+                context.assignments.setProbeArm(cohort, Assignments.Arm.ofModel(keepsCandidate));
             }
         }
     }

@@ -4,7 +4,6 @@ import static dev.koru.gate.rollout.SimulatedFleet.COHORTS_PER_SITE;
 import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static dev.koru.gate.rollout.SimulatedFleet.multiplyTakeovers;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.proto.GateSpec;
@@ -17,8 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A confirmation of harm that coincides with the end of the watch, a refused step, an import, another probe or another rollout. */
 class InterruptedConfirmationTest {
@@ -146,28 +143,32 @@ class InterruptedConfirmationTest {
     }
 
     /** The cohort runs the promoted model for a moment whenever the later rollout releases it, which is no return of the probe. */
-    @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void keepsAPromotedModelAfterALaterModelsFloodInAProbedCohort() {
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "1, true", "5, true"})
+    void judgesAFloodOnlyOnItsOwnReturnIfALaterRolloutTakesTheCohort(int exclusionCount, boolean harmful) {
         SimulatedFleet fleet = startWatch(createSpec());
         fleet.switchSeconds = 0;
         startFlood(fleet);
-        fleet.setBehavior(robot -> {});
-        fleet.runFor(Duration.ofSeconds(100));
         BitSet takenIds = new BitSet();
         takenIds.set(FLOODING_COHORT_ID);
-        fleet.gate.setExcludedCohorts(takenIds);
-        // The flood of the later model outlasts its switch.
-        fleet.setBehavior(robot -> robot.takeoverFactor = robot.cohort.id() == FLOODING_COHORT_ID ? 900 : 1);
-        fleet.runFor(Duration.ofSeconds(10));
-        fleet.gate.setExcludedCohorts(new BitSet());
-        fleet.runFor(Duration.ofSeconds(20));
-        assertThat(fleet.gate.isOnCandidate(FLOODING_COHORT_ID)).isFalse();
+        for (int exclusion = 0; exclusion < exclusionCount; exclusion++) {
+            fleet.setBehavior(robot -> {});
+            fleet.runFor(Duration.ofSeconds(100));
+            fleet.gate.setExcludedCohorts(takenIds);
+            // The flood of the later model outlasts its switch.
+            fleet.setBehavior(robot -> robot.takeoverFactor = robot.cohort.id() == FLOODING_COHORT_ID ? 900 : 1);
+            fleet.runFor(Duration.ofSeconds(10));
+            fleet.gate.setExcludedCohorts(new BitSet());
+            fleet.runFor(Duration.ofSeconds(20));
+            assertThat(fleet.gate.isOnCandidate(FLOODING_COHORT_ID)).isFalse();
+        }
 
-        fleet.setBehavior(robot -> {});
+        fleet.setBehavior(multiplyTakeovers(harmful ? 900 : 1, robot -> robot.cohort.id() == FLOODING_COHORT_ID));
         fleet.runFor(Duration.ofMinutes(15));
 
-        assertAll(fleet::assertNoRollback);
+        assertThat(fleet.listRollbacks())
+                .flatExtracting(GateStep.Rollback::getCohortIdsList)
+                .isEqualTo(harmful ? List.of(FLOODING_COHORT_ID) : List.of());
     }
 
     /** The interval of 240 s is shorter than the quiet time that precedes a return. */
