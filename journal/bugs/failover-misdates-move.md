@@ -10,5 +10,6 @@ After an outage, the move could also precede the robot's previous one.
 **Fix.** Followers note that too. No move is dated before the partition's previous one.
 
 **Limit.** If all replicas restart around the import, no other clock has seen it. The date then has the controller's error, back to that previous move.
+`ReportExportTest.ignoresAnImportTimeThatPrecedesARestartOfAllReplicas` is the expected failure.
 
 **Test.** `ReportExportTest.newLeaderIgnoresAnImportTimeAtWhichItsViewWasCurrent` and `moveDuringAnOutageNeverPrecedesThePreviousMove`.

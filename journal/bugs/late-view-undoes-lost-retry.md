@@ -11,3 +11,6 @@
 **Test.** `RecoveryControlTest.lateRollbackKeepsALaterRolloutThatASecondRestoreHasLost`.
 
 **Cost.** A log rule and a field of feature level 6.
+
+**Remains.** If no log, gateway or robot has shown the later promotion before the old view returns, the state has no trace of it, and the view revokes the model. [An old order](parked-robot-undoes-retry.md) does the same.
+`RecoveryControlTest.lateRollbackKeepsALaterRolloutThatNoSurvivorHasReported` is the expected failure.

@@ -11,3 +11,4 @@
 **Test.** `InterruptedConfirmationTest.takesTheCandidateArmOfALocalProbeOffGrossHarm`.
 
 **Cost.** Those probes lose one period, and their untouched cohorts. One that began under a minute ago can still draw its first period meanwhile.
+`InterruptedConfirmationTest.drawsNoFirstPeriodOfALocalProbeDuringAConfirmationOfGrossHarm` is the expected failure: three cohorts of that site return to the candidate.

@@ -10,6 +10,7 @@
 
 **Several imports.** At first, all imports of one outage got the time of the last. The view now lists the recent imports with their moves, which a controller derives from its departures and its audit log.
 The partition's leader undoes the later ones, and proposes one entry for each import. That changes no format of a log. The list has the last 64 imports and 20,000 moves; earlier moves get the time of its oldest import.
+`ReportExportTest.datesAMoveThatTheViewNoLongerLists` is the expected failure.
 
 **Test.** `ReportExportTest.datesAMoveDuringAnOutageToItsImport` and `ignoresAnImportTimeAtWhichTheViewWasCurrent`, `InventoryControlTest`, `ReportExportTest.datesEachOfSeveralImportsDuringAnOutage`, `MoveHistoryTest`.
 

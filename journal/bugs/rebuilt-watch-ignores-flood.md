@@ -11,3 +11,4 @@
 **Test.** `ControllerRestoreTest.watchAfterARebuildRollsBackGrossHarmWithoutAnImportedHistory`.
 
 **Cost.** An import must precede the plan, or the watch does not use it. Without one, harm that is present in those two minutes counts as usual.
+`ControllerRestoreTest.watchAfterARebuildRollsBackGrossHarmThatPrecedesItsPlan` is the expected failure, with takeovers x30: they stay for over five minutes, and are rolled back within one if they begin after the plan. A probe still rolls back x100.

@@ -12,3 +12,4 @@ The rollback of a superseded downgrade was lost altogether.
 **Test.** `ReportedPromotionsTest.returnedRollbackCoversTheTargetsThatNeverHadItsModel` and `returnedRollbackOfASupersededDowngradeRemovesItsFallback`.
 
 **Cost.** A log rule of feature level 5. As at level 4, the order still revokes a retried model that had become a fallback, or whose view returned before the level rose.
+The next rollback then returns to an older model. `RecoveryControlTest.returnedOrderKeepsARetriedModelThatHasBecomeAFallback` is the expected failure.

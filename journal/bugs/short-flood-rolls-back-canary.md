@@ -36,4 +36,5 @@ A flood that needs time to build up occurs three times. After a shock, the probe
 Returning only a few robots was not built: a cohort's robots share one assignment.
 
 **Remains.** A shock that begins in a canary's first minute and ends within about 30 s has both coincidences. `RateRuleTest` requires the rollback of such harm within 5 s.
-`FloodReversalTest.keepsAGoodModelAfterAShortShockInItsFirstMinute` is an expected failure. By the code, a shock that repeats every 6 to 9 minutes meets the first return in up to about four of ten probes.
+`FloodReversalTest.keepsAGoodModelAfterAShortShockInItsFirstMinute` is an expected failure. A shock that repeats every 6 to 9 minutes can meet the first return:
+periods of 380, 420 and 480 s rolled back 6, 8 and 3 of 21 good models. `keepsAGoodModelThroughShocksEverySevenMinutes` is that expected failure.

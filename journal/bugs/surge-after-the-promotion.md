@@ -33,4 +33,4 @@ four or more cohorts get it once more. A surge ends all other probes, and pages.
 
 **Remains.** A surge that ends within about 15 s (under x25, a minute) ends with the switch, as harm does. Only a return could tell them apart, and gross harm must be rolled back within seconds.
 A rollout's second overwhelming surge rolls back, because harm that both builds up and outlasts a switch would otherwise pass every return.
-`GrossHarmConfirmationTest.keepsAGoodModelAfterASurgeOfFiveSeconds` is an expected failure.
+`GrossHarmConfirmationTest.keepsAGoodModelAfterASurgeOfFiveSeconds` and `keepsAGoodModelThroughASecondOverwhelmingSurge` are the expected failures.

@@ -11,3 +11,6 @@
 **Test.** `RestoreTest.watchedRolloutCanBeSuspendedBeforeTheBaseline`, with and without running controllers.
 
 **Cost.** One view field of feature level 6.
+
+**Remains.** If the promotion followed the backup, the restore ends or loses the rollout, so no view lists it and the command fails as before. `koru rollout rollback` covers an ended one, but needs a controller.
+`RestoreTest.rolloutThatARestoreHasLostCanBeSuspended` and `rolloutThatARestoreHasEndedCanBeSuspended` are the expected failures.

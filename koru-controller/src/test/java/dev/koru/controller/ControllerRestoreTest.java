@@ -3,6 +3,7 @@ package dev.koru.controller;
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
@@ -62,6 +63,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class ControllerRestoreTest {
     private static final Instant TIME = Instant.parse("2030-01-01T00:00:00Z");
@@ -400,6 +403,21 @@ class ControllerRestoreTest {
 
         assertThat(IntStream.range(0, 40)).allMatch(cohortId -> isRunning(cohortId, "v1"));
         assertThat(cluster.listDecisions()).extracting(Decision::kind).contains(DecisionKind.ROLLBACK);
+    }
+
+    /** Without an imported history, the model's first two minutes set the usual rates. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void watchAfterARebuildRollsBackGrossHarmThatPrecedesItsPlan() throws IOException {
+        rebuildWithLostPromotion();
+        cluster.getEdge().setTakeoverFactors(cohortId -> isRunning(cohortId, "v1") ? 1 : 30);
+        setBaseline("v2");
+        cluster.runUntil(() -> isRunning(0, "v2"));
+
+        cluster.runSeconds(300);
+
+        assertAll(() ->
+                assertThat(cluster.listDecisions()).extracting(Decision::kind).contains(DecisionKind.ROLLBACK));
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.koru.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.protobuf.ByteString;
 import dev.koru.protocol.report.HealthReport;
@@ -28,6 +29,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class ReportExportTest {
     @Test
@@ -205,6 +208,50 @@ class ReportExportTest {
         cluster.storeReports(TestFleet.createReportFrame(0, 2, 1));
 
         assertThat(countReportsByRevision(cluster)).isEqualTo(Map.of("r0", 1L, "r1", 1L));
+    }
+
+    /** The controller's wall clock is an hour behind, and no replica remembers when its view was current. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void ignoresAnImportTimeThatPrecedesARestartOfAllReplicas() throws IOException {
+        IngestCluster cluster = new IngestCluster(4);
+        cluster.storeReports(TestFleet.createReportFrame(0, 1, 1));
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        cluster.getAssignedNodes().forEach(name -> cluster.getMachine(name).kill());
+        moveRobot(cluster, 0, Duration.ofHours(-1));
+        for (String name : cluster.getAssignedNodes()) {
+            cluster.startNode(name);
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        cluster.storeReports(TestFleet.createReportFrame(0, 2, 1));
+
+        Map<String, Long> counts = countReportsByRevision(cluster);
+        assertAll(() -> assertThat(counts).isEqualTo(Map.of("r0", 1L, "r1", 1L)));
+    }
+
+    /** Robot 0 moves before the outage's last 64 imports. The view lists those, and the oldest without its moves. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void datesAMoveThatTheViewNoLongerLists() throws IOException {
+        IngestCluster cluster = new IngestCluster(4);
+        cluster.storeReports(TestFleet.createReportFrame(0, 1, 1));
+        cluster.getAssignedNodes().forEach(name -> cluster.getMachine(name).kill());
+        cluster.simulation.runFor(Duration.ofMinutes(1));
+        moveRobot(cluster, 0, Duration.ZERO);
+        cluster.simulation.runFor(Duration.ofMinutes(1));
+        for (int index = 1; index <= 64; index++) {
+            moveRobot(cluster, 1, index % 2, Duration.ZERO);
+        }
+        RecentMoves.Builder moves = cluster.controller.view.getRecentMovesBuilder();
+        moves.removeImports(0).getImportsBuilder(0).clearRobotIds().clearFormerCohortIds();
+        for (String name : cluster.getAssignedNodes()) {
+            cluster.startNode(name);
+        }
+
+        Map<String, Long> counts = countSpooledReports(cluster);
+
+        assertAll(() -> assertThat(counts).isEqualTo(Map.of("r0", 2L, "r1", 1L)));
     }
 
     @Test

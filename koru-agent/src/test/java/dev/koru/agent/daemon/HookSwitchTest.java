@@ -395,6 +395,8 @@ class HookSwitchTest implements ControlProcess.Listener {
         assertThat(events)
                 .filteredOn(event -> event.startsWith("started"))
                 .isEqualTo(exitCode == 1 && reportCount == 1 ? List.of("started new after report 2") : List.of());
+        assertThat(events.stream().dropWhile(event -> !event.equals("running good")))
+                .noneMatch(event -> event.startsWith("started"));
     }
 
     @Test

@@ -197,6 +197,23 @@ class RecoveryControlTest {
         assertAll(() -> assertThat(fixture.formatDesiredModels()).isEqualTo("v2 v2 v2 - - - - -"));
     }
 
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void returnedOrderKeepsARetriedModelThatHasBecomeAFallback() {
+        fixture.promoteModel("release", "v2");
+        ControllerState backup = fixture.getState();
+        RevertOrder order = rollBackReleaseAndPromoteARetry();
+        fixture.promoteModel("next", "v3");
+        ViewUpdate view = captureAssignments();
+        fixture.setState(recoverView(Generations.createRecoveredState(backup, Instant.EPOCH), view));
+        fixture.setBaseline("v3", 0, 1, 2);
+        assertThat(fixture.formatSlots(0)).isEqualTo("- v3 [v2, v1]");
+
+        saveOrder(order);
+
+        assertAll(() -> assertThat(fixture.formatSlots(0)).isEqualTo("- v3 [v2, v1]"));
+    }
+
     /** The order is issued at index 1, and names rollout 1. */
     @ParameterizedTest
     @CsvSource({"v2, 2, 9, v1 v2 v1", "v2, 1, 9, v1 v1 v1", "v2, 2, 1, v1 v1 v1", "v3, 2, 9, v1 v1 v1"})
@@ -242,6 +259,10 @@ class RecoveryControlTest {
     /** Returns the order of the rollback. */
     private RevertOrder rollBackAndPromoteARetry() {
         fixture.startRollout("release", "v2", false);
+        return rollBackReleaseAndPromoteARetry();
+    }
+
+    private RevertOrder rollBackReleaseAndPromoteARetry() {
         RevertOrder order = OrderBuilder.createOrder(
                         fixture.getState(),
                         Commands.createCommand("admin")
@@ -369,6 +390,27 @@ class RecoveryControlTest {
         fixture.setState(recoverView(fixture.getState(), view));
 
         assertThat(fixture.formatDesiredModels()).startsWith("v2 v2 v2 v2 v2 v2");
+    }
+
+    /** No log, gateway or robot has shown the later promotion when the view returns. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void lateRollbackKeepsALaterRolloutThatNoSurvivorHasReported() {
+        ControllerState firstBackup = fixture.getState();
+        fixture.promoteModel("release", "v2");
+        fixture.rollBack("release");
+        ViewUpdate view = captureAssignments();
+        fixture.setState(Generations.createRecoveredState(firstBackup, Instant.EPOCH));
+        fixture.setBaseline("v1", 0, 1, 2, 3, 4, 5);
+        ControllerState secondBackup = fixture.getState();
+        fixture.promoteWatchedModel("again", "v2", UnaryOperator.identity());
+        fixture.setState(Generations.createRecoveredState(secondBackup, Instant.EPOCH));
+        fixture.setBaseline("v2", 0, 1, 2, 3, 4, 5);
+        assertThat(fixture.formatDesiredModels()).startsWith("v2 v2 v2 v2 v2 v2");
+
+        fixture.setState(recoverView(fixture.getState(), view));
+
+        assertAll(() -> assertThat(fixture.formatDesiredModels()).startsWith("v2 v2 v2 v2 v2 v2"));
     }
 
     @ParameterizedTest

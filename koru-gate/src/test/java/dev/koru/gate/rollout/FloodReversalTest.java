@@ -184,19 +184,7 @@ class FloodReversalTest {
     @ParameterizedTest
     @ValueSource(ints = {150, 300, 600, 900})
     void keepsAGoodModelThroughPeriodicShocksInACanary(int periodSeconds) {
-        LongStream rolledBackSeeds = LongStream.range(0, SEED_COUNT).filter(seed -> {
-            Trial trial = Trial.startStage(seed, 300);
-            long startMillis = trial.fleet.nowMillis;
-            trial.fleet.gate.setAdvanceAllowed(false);
-            trial.fleet.setBehavior(robot -> robot.takeoverFactor = robot.cohort.id() == trial.cohortId
-                            && (trial.fleet.nowMillis - startMillis) / 1000 % periodSeconds < 20
-                    ? 400
-                    : 1);
-            trial.fleet.runFor(Duration.ofMinutes(45));
-            return !trial.fleet.listRollbacks().isEmpty();
-        });
-
-        assertThat(rolledBackSeeds).isEmpty();
+        assertThat(listSeedsRolledBackByPeriodicShocks(periodSeconds)).isEmpty();
     }
 
     @ParameterizedTest
@@ -383,6 +371,15 @@ class FloodReversalTest {
         assertAll(() -> assertThat(seeds).isEmpty());
     }
 
+    /** The second shock can coincide with the probe's return to the candidate. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void keepsAGoodModelThroughShocksEverySevenMinutes() {
+        long[] seeds = listSeedsRolledBackByPeriodicShocks(420);
+
+        assertAll(() -> assertThat(seeds).isEmpty());
+    }
+
     /** The rate rule takes a rise of two canaries at different sites for harm. */
     @Test
     @ExpectedToFail(withExceptions = MultipleFailuresError.class)
@@ -397,6 +394,22 @@ class FloodReversalTest {
                 .toArray();
 
         assertAll(() -> assertThat(seeds).isEmpty());
+    }
+
+    private static long[] listSeedsRolledBackByPeriodicShocks(int periodSeconds) {
+        LongStream rolledBackSeeds = LongStream.range(0, SEED_COUNT).filter(seed -> {
+            Trial trial = Trial.startStage(seed, 300);
+            long startMillis = trial.fleet.nowMillis;
+            trial.fleet.gate.setAdvanceAllowed(false);
+            trial.fleet.setBehavior(robot -> robot.takeoverFactor = robot.cohort.id() == trial.cohortId
+                            && (trial.fleet.nowMillis - startMillis) / 1000 % periodSeconds < 20
+                    ? 400
+                    : 1);
+            trial.fleet.runFor(Duration.ofMinutes(45));
+            return !trial.fleet.listRollbacks().isEmpty();
+        });
+
+        return rolledBackSeeds.toArray();
     }
 
     private static double[] measureSorted(LongToDoubleFunction measurement) {

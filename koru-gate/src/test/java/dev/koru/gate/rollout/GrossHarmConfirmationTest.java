@@ -96,6 +96,18 @@ class GrossHarmConfirmationTest {
         assertAll(fleet::assertNoRollback);
     }
 
+    /** It conflicts with {@link #rollsBackTheSecondOverwhelmingRiseAtOnce}, because both rises begin with the same reports. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void keepsAGoodModelThroughASecondOverwhelmingSurge() {
+        keepsAGoodModelThroughAnOverwhelmingSurge(60, 120);
+
+        fleet.setBehavior(robot -> robot.takeoverFactor = 60);
+        fleet.runFor(Duration.ofMinutes(2));
+
+        assertAll(fleet::assertNoRollback);
+    }
+
     /** No return of a minute shows harm that also needs time to build up. */
     @Test
     void rollsBackTheSecondOverwhelmingRiseAtOnce() {

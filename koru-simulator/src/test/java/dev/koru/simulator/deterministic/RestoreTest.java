@@ -2,6 +2,7 @@ package dev.koru.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.cluster.RepairRequest;
@@ -53,6 +54,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Restores a backup under production agents, which may have seen later decisions. */
 class RestoreTest {
@@ -233,18 +236,35 @@ class RestoreTest {
                 Runnable unused = node.hold();
             }
         }
-        Environment environment = simulation.addMachine("suspender").start();
 
-        simulation.awaitResult(
-                new RolloutSuspender(
-                                environment.getNetwork(),
-                                environment.createEventLoop("suspender"),
-                                SharedCredentials.AUTHORITY.operator())
-                        .suspend(fleet.cluster().listGatewayAddresses(), model.getName(), "collisions"),
-                Duration.ofSeconds(10));
+        suspendRollout(model);
         runSeconds(30);
 
         assertThat(fleet.robots()).allMatch(robot -> robot.isRunning(VirtualModel.INSTALLED.getDigest()));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void rolloutThatARestoreHasLostCanBeSuspended() throws IOException {
+        byte[] backup = createBackup();
+        VirtualModel model = promoteModel();
+        restoreOnControllers(backup);
+        assertThat(fleet.robots()).allMatch(robot -> robot.isRunning(model.getDigest()));
+
+        assertAll(() -> suspendRollout(model));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void rolloutThatARestoreHasEndedCanBeSuspended() throws IOException {
+        VirtualModel model = operator.startRollout(false);
+        byte[] backup = createBackup();
+        operator.promoteActiveRollout();
+        runSeconds(20);
+        restoreOnControllers(backup);
+        assertThat(fleet.robots()).allMatch(robot -> robot.isRunning(model.getDigest()));
+
+        assertAll(() -> suspendRollout(model));
     }
 
     @Test
@@ -265,6 +285,17 @@ class RestoreTest {
                 .filteredOn(count -> model.getDigest().equals(count.digest()))
                 .extracting(RobotCounts.ModelCount::robotCount)
                 .containsExactly(1);
+    }
+
+    private void suspendRollout(VirtualModel model) {
+        Environment environment = simulation.addMachine("suspender").start();
+        simulation.awaitResult(
+                new RolloutSuspender(
+                                environment.getNetwork(),
+                                environment.createEventLoop("suspender"),
+                                SharedCredentials.AUTHORITY.operator())
+                        .suspend(fleet.cluster().listGatewayAddresses(), model.getName(), "collisions"),
+                Duration.ofSeconds(10));
     }
 
     /** Restores {@code backup} on empty disks. The dedicated gateway keeps its own. */
