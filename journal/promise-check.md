@@ -358,3 +358,11 @@ The scripts also ran once each against a faulty build of `2e95c15d`, with seed 9
 
 `promotion.py` requires a promotion by the gate again, of a model without takeovers. With five per robot-hour, 18 robots cannot certify a stage in 600 s.
 Its first form failed on a correct build, because the robots had reported takeovers before the script began.
+
+Two further faulty builds, of `8cbf5586`, ran with the same seed:
+
+| Script | Fault in the build | Result |
+|---|---|---|
+| `gate.py` | The gate acts on no alarm | Violations: robots ran the bad models 30 s after the onset |
+| `promotion.py` | The gate never advances a stage | One violation: the good model was not promoted |
+| `promotion.py` | The gate acts on no alarm | **Not detected.** The promoted model was still rolled back, after 1.4 s; the path was not traced |
