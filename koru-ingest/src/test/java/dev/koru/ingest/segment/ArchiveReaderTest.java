@@ -2,6 +2,7 @@ package dev.koru.ingest.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.ingest.proto.SegmentRows;
 import dev.koru.protocol.report.HealthReport;
@@ -17,6 +18,8 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveReaderTest {
@@ -111,6 +114,17 @@ class ArchiveReaderTest {
 
         archiveReport("partition-0", 3, 2, 6, 6000);
         assertThatThrownBy(() -> readSequences(0, 9000)).hasMessageContaining("segments 1 to 1");
+    }
+
+    /** A rebuilt partition numbers its segments from 0 again. The archive has lost that first one. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void findsTheMissingFirstSegmentOfARebuiltPartition() throws IOException {
+        archiveReport("partition-0", 1, 0, 1, 1000);
+        archiveReport("partition-0", 1, 1, 2, 2000);
+        archiveReport("partition-0", 2, 1, 4, 4000);
+
+        assertAll(() -> assertThatThrownBy(() -> readSequences(0, 9000)).hasMessageContaining("segments 0 to 0"));
     }
 
     /** Partition 1 stands for one that a rebuild from a backup has undone. */
