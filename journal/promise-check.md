@@ -340,6 +340,20 @@ Their first runs were stopped during the setup, to free the cores, and repeated 
 | `regressions.py` | | 37 tests | 0 |
 | `sim seeds` | 127200000 to 127200499 | 11,469 faults, 22,052 decisions | 0 |
 
+## Eighth check
+
+Each run used `4461fb1e` unless stated, and ran once. They shared 32 cores, at a load average of up to 250.
+
+| Run | Seed | Result |
+|---|---|---|
+| `reverts.py`, `run.py`, `gate.py`, `storage.py`, `recovery.py`, `promotion.py`, `fallbacks.py`, `critical_events.py`, `lost_cohorts.py` | 9701 to 9709 | No violation |
+| `sim seeds` | 700000 to 700499 | 12,427 faults, 21,371 decisions, no violation |
+| `random-faults.yaml`, 42,000 robots on 19 cores | 9601 | 100 faults, 612,784,564 reports, no rollback and no violation |
+| The same with 3,000 robots for 13 minutes, on three shared cores (`8cbf5586`) | 8108 | 42 faults, no violation |
+| The 168 reproducers of the first testers, with their triggers | | 166 passed. Two cannot reach their set-up since the fixes, and their replacements passed |
+| A model tester's recorder and checker, 260 s of faults | 9404 | **23 flagged reads and switches**, all after the gate had started a probe, which that checker does not model |
+| The same (`8cbf5586`) | 9401 to 9403 | 10,558 calls, 69 faults, no probe and no violation. The checker detected 20 of 20 corruptions of the last two records |
+
 ## Checks that can fail
 
 `test_record_checks.py` corrupts a correct record once for each check of `checks.py`, `exports.py` and `writes.py`, including that of revoked tokens.
