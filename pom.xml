@@ -17,6 +17,7 @@
     <module>koru-cluster</module>
     <module>koru-testkit</module>
     <module>koru-consensus</module>
+    <module>koru-count</module>
     <module>koru-gate</module>
     <module>koru-api</module>
     <module>koru-ingest</module>

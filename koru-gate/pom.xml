@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.koru</groupId>
-      <artifactId>koru-protocol</artifactId>
+      <artifactId>koru-count</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -23,7 +23,7 @@
     </dependency>
     <dependency>
       <groupId>dev.koru</groupId>
-      <artifactId>koru-gate</artifactId>
+      <artifactId>koru-count</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

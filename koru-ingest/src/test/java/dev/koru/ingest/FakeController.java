@@ -2,8 +2,8 @@ package dev.koru.ingest;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.koru.gate.count.FleetCounts;
-import dev.koru.gate.proto.CountUpdate;
+import dev.koru.count.FleetCounts;
+import dev.koru.count.proto.CountUpdate;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.wire.ClusterSettings;

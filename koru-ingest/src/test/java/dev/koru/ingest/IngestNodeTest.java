@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.google.protobuf.ByteString;
-import dev.koru.gate.history.FleetHistory;
-import dev.koru.gate.proto.CountUpdate;
+import dev.koru.count.history.FleetHistory;
+import dev.koru.count.proto.CountUpdate;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.HistoryQuery;

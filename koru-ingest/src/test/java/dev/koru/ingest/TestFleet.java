@@ -1,8 +1,8 @@
 package dev.koru.ingest;
 
-import dev.koru.gate.count.FleetCounts;
-import dev.koru.gate.history.FleetHistory;
-import dev.koru.gate.history.HistoryRow;
+import dev.koru.count.FleetCounts;
+import dev.koru.count.history.FleetHistory;
+import dev.koru.count.history.HistoryRow;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.report.BlockTotals;

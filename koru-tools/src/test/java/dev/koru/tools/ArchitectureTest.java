@@ -25,6 +25,7 @@ class ArchitectureTest {
                 .that()
                 .resideInAnyPackage(
                         "dev.koru.consensus..",
+                        "dev.koru.count..",
                         "dev.koru.gate..",
                         "dev.koru.ingest..",
                         "dev.koru.controller..",
@@ -76,7 +77,7 @@ class ArchitectureTest {
     void theGatePerformsNoInputOrOutput() {
         noClasses()
                 .that()
-                .resideInAPackage("dev.koru.gate..")
+                .resideInAnyPackage("dev.koru.count..", "dev.koru.gate..")
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("dev.koru.runtime..", "java.net..", "java.nio.file..")
@@ -92,6 +93,7 @@ class ArchitectureTest {
                 .dependOnClassesThat()
                 .resideInAnyPackage(
                         "dev.koru.consensus..",
+                        "dev.koru.count..",
                         "dev.koru.gate..",
                         "dev.koru.ingest..",
                         "dev.koru.controller..",

@@ -9,7 +9,7 @@ import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Metrics;
-import dev.koru.gate.history.FleetHistory;
+import dev.koru.count.history.FleetHistory;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.IngestRequest;
 import java.time.Duration;
@@ -70,7 +70,7 @@ record HistoryImporter(PartitionCaller partitions, Executor worker) {
         Map<List<String>, Integer> cohortIds =
                 Cohorts.indexCohorts(state.getInventory().getTable());
         Map<String, Integer> metricIds = new HashMap<>();
-        List<dev.koru.gate.history.HistoryRow> converted = new ArrayList<>();
+        List<dev.koru.count.history.HistoryRow> converted = new ArrayList<>();
         for (HistoryRow row : rows) {
             List<String> cohortKey = List.of(row.site(), row.hardwareRevision(), row.task());
             Integer cohortId = cohortIds.get(cohortKey);

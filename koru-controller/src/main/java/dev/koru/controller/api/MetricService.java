@@ -16,7 +16,7 @@ import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Metrics;
-import dev.koru.gate.count.PartitionCounter;
+import dev.koru.count.PartitionCounter;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.wire.IngestRequest;

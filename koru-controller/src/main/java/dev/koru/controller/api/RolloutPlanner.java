@@ -13,7 +13,7 @@ import dev.koru.controller.state.Lineages;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.StartValidator;
 import dev.koru.controller.state.StoredDocuments;
-import dev.koru.gate.history.FleetHistory;
+import dev.koru.count.history.FleetHistory;
 import dev.koru.gate.proto.GatePlan;
 import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.FleetTable;

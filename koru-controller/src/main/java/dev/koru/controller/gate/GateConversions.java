@@ -30,9 +30,9 @@ public final class GateConversions {
         return converted.build();
     }
 
-    public static dev.koru.gate.history.HistoryRow toGateRow(HistoryRow row, int cohortId) {
+    public static dev.koru.count.history.HistoryRow toGateRow(HistoryRow row, int cohortId) {
         EventCounts events = row.events();
-        return new dev.koru.gate.history.HistoryRow(
+        return new dev.koru.count.history.HistoryRow(
                 cohortId,
                 row.startTime().toEpochMilli(),
                 (double) row.workingSeconds(),

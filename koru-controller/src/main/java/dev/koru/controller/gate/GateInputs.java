@@ -1,6 +1,6 @@
 package dev.koru.controller.gate;
 
-import dev.koru.gate.count.FleetCounts;
+import dev.koru.count.FleetCounts;
 import dev.koru.runtime.Environment;
 import java.util.random.RandomGenerator;
 

@@ -7,7 +7,7 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredDocuments;
 import dev.koru.controller.state.WatchCopies;
-import dev.koru.gate.StoredFormat;
+import dev.koru.count.StoredFormat;
 import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.proto.GatePlan;
 import dev.koru.gate.rollout.Conditions;

@@ -12,7 +12,7 @@ import dev.koru.controller.state.MoveHistory;
 import dev.koru.controller.state.RecoveryControl;
 import dev.koru.controller.state.ReturnedRollouts;
 import dev.koru.controller.state.Rollouts;
-import dev.koru.gate.count.CriticalMetrics;
+import dev.koru.count.CriticalMetrics;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.Assignments;

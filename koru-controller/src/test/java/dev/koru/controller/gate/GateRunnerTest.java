@@ -25,7 +25,7 @@ import dev.koru.api.rollout.StageSpec;
 import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.controller.testing.EdgeNode;
 import dev.koru.controller.testing.Inventories;
-import dev.koru.gate.proto.CountUpdate;
+import dev.koru.count.proto.CountUpdate;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.PartitionUpdate;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package dev.koru.gate.design;
 
-import dev.koru.gate.count.DistinctFilter;
+import dev.koru.count.DistinctFilter;
 import dev.koru.gate.proto.NumberTable;
 import java.util.Arrays;
 

@@ -1,6 +1,6 @@
 package dev.koru.gate.design;
 
-import dev.koru.gate.StoredFormat;
+import dev.koru.count.StoredFormat;
 import dev.koru.gate.proto.GatePlan;
 import dev.koru.gate.proto.GateSpec;
 import dev.koru.protocol.BuiltInMetrics;

@@ -1,7 +1,7 @@
 package dev.koru.gate.design;
 
-import dev.koru.gate.history.FleetHistory;
-import dev.koru.gate.proto.CohortDay;
+import dev.koru.count.history.FleetHistory;
+import dev.koru.count.proto.CohortDay;
 import dev.koru.gate.proto.GatePlan;
 import dev.koru.gate.proto.GateSpec;
 import dev.koru.protocol.BuiltInMetrics;

@@ -1,8 +1,8 @@
 package dev.koru.gate.design;
 
-import dev.koru.gate.count.DistinctFilter;
-import dev.koru.gate.history.FleetHistory;
-import dev.koru.gate.proto.CohortDay;
+import dev.koru.count.DistinctFilter;
+import dev.koru.count.history.FleetHistory;
+import dev.koru.count.proto.CohortDay;
 import java.util.Arrays;
 import java.util.stream.Stream;
 

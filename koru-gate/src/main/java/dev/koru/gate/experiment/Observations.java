@@ -1,12 +1,12 @@
 package dev.koru.gate.experiment;
 
-import dev.koru.gate.count.CohortCounts;
-import dev.koru.gate.count.FleetCounts;
-import dev.koru.gate.count.IncidentKind;
-import dev.koru.gate.count.MetricSums;
-import dev.koru.gate.count.ModelCounts;
-import dev.koru.gate.count.RecentTotals;
-import dev.koru.gate.count.RobotGauge;
+import dev.koru.count.CohortCounts;
+import dev.koru.count.FleetCounts;
+import dev.koru.count.IncidentKind;
+import dev.koru.count.MetricSums;
+import dev.koru.count.ModelCounts;
+import dev.koru.count.RecentTotals;
+import dev.koru.count.RobotGauge;
 import dev.koru.gate.design.Layout;
 import java.util.Arrays;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.koru.gate.experiment;
 
-import dev.koru.gate.count.CohortCounts;
+import dev.koru.count.CohortCounts;
 import dev.koru.gate.design.NumberTables;
 import dev.koru.gate.experiment.Observations.Field;
 import dev.koru.gate.proto.TotalsRecord;

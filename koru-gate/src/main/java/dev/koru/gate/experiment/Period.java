@@ -1,6 +1,6 @@
 package dev.koru.gate.experiment;
 
-import dev.koru.gate.count.MetricSums;
+import dev.koru.count.MetricSums;
 import dev.koru.gate.design.Baselines;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.NumberTables;

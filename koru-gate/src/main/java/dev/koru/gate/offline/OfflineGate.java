@@ -1,13 +1,13 @@
 package dev.koru.gate.offline;
 
-import dev.koru.gate.count.CountedCohort;
-import dev.koru.gate.count.CriticalMetrics;
-import dev.koru.gate.count.EventCounter;
-import dev.koru.gate.count.FleetCounts;
-import dev.koru.gate.count.PartitionCounter;
+import dev.koru.count.CountedCohort;
+import dev.koru.count.CriticalMetrics;
+import dev.koru.count.EventCounter;
+import dev.koru.count.FleetCounts;
+import dev.koru.count.PartitionCounter;
+import dev.koru.count.history.FleetHistory;
 import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.design.Planner;
-import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.proto.GatePlan;
 import dev.koru.gate.proto.GateSpec;
 import dev.koru.gate.rollout.Conditions;

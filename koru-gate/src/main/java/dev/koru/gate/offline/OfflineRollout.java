@@ -1,7 +1,7 @@
 package dev.koru.gate.offline;
 
 import com.google.protobuf.ByteString;
-import dev.koru.gate.StoredFormat;
+import dev.koru.count.StoredFormat;
 import dev.koru.gate.proto.GatePlan;
 import dev.koru.gate.proto.TotalsRecord;
 import dev.koru.gate.rollout.Gate;

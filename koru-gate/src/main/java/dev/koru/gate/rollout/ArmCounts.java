@@ -1,6 +1,6 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.DistinctFilter;
+import dev.koru.count.DistinctFilter;
 import java.util.Arrays;
 
 /**

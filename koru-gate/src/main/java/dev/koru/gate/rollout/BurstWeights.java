@@ -1,6 +1,6 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.IncidentKind;
+import dev.koru.count.IncidentKind;
 
 /**
  * Gives an intense burst the weight of up to three events in the gross harm rule. The debounce counts a burst once, so a

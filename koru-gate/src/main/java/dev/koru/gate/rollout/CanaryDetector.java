@@ -1,6 +1,6 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.DistinctFilter;
+import dev.koru.count.DistinctFilter;
 import dev.koru.gate.design.Layout;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.ModelCounts;
-import dev.koru.gate.count.RobotGauge;
+import dev.koru.count.ModelCounts;
+import dev.koru.count.RobotGauge;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.Evidence;
 import java.util.Arrays;

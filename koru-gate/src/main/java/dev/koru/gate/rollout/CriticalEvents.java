@@ -1,6 +1,6 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.ModelCounts;
+import dev.koru.count.ModelCounts;
 import dev.koru.gate.proto.CriticalEventsRecord;
 import dev.koru.gate.proto.GateSpec;
 import dev.koru.gate.proto.StageRecord;

@@ -1,6 +1,6 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.MetricSums;
+import dev.koru.count.MetricSums;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.Tolerances;
 import dev.koru.gate.experiment.DenseArms;

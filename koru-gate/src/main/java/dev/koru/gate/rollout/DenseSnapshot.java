@@ -1,6 +1,6 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.MetricSums;
+import dev.koru.count.MetricSums;
 import dev.koru.gate.experiment.DenseArms;
 import dev.koru.protocol.wire.MetricDefinition;
 

@@ -1,8 +1,8 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.CohortCounts;
-import dev.koru.gate.count.IncidentKind;
-import dev.koru.gate.count.RobotGauge;
+import dev.koru.count.CohortCounts;
+import dev.koru.count.IncidentKind;
+import dev.koru.count.RobotGauge;
 import dev.koru.gate.design.Layout;
 import dev.koru.protocol.wire.Evidence;
 import java.util.Arrays;

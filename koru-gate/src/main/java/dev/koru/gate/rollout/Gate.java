@@ -1,6 +1,6 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.FleetCounts;
+import dev.koru.count.FleetCounts;
 import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.proto.GatePlan;
 import dev.koru.gate.proto.StageRecord;

@@ -1,7 +1,7 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.CohortCounts;
-import dev.koru.gate.count.RecentTotals;
+import dev.koru.count.CohortCounts;
+import dev.koru.count.RecentTotals;
 import dev.koru.gate.design.Baselines;
 import dev.koru.gate.design.Layout;
 import dev.koru.protocol.BuiltInMetrics;

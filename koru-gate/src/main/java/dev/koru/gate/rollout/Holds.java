@@ -1,13 +1,13 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.CohortCounts;
-import dev.koru.gate.count.MetricSums;
-import dev.koru.gate.count.RobotGauge;
+import dev.koru.count.CohortCounts;
+import dev.koru.count.MetricSums;
+import dev.koru.count.RobotGauge;
+import dev.koru.count.history.FleetHistory;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.StageSchedule;
 import dev.koru.gate.experiment.Observations;
 import dev.koru.gate.experiment.Origin;
-import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.proto.BetRecord;
 import dev.koru.protocol.wire.GateHold;
 import dev.koru.protocol.wire.GateHold.Kind;

@@ -1,7 +1,7 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.CohortCounts;
-import dev.koru.gate.count.ModelCounts;
+import dev.koru.count.CohortCounts;
+import dev.koru.count.ModelCounts;
 import dev.koru.gate.design.Layout;
 import dev.koru.protocol.wire.Evidence;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.IncidentKind;
-import dev.koru.gate.count.PartitionCounter;
+import dev.koru.count.IncidentKind;
+import dev.koru.count.PartitionCounter;
 import dev.koru.gate.experiment.Origin;
 import dev.koru.protocol.BuiltInMetrics;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.CountListener;
-import dev.koru.gate.count.IncidentKind;
+import dev.koru.count.CountListener;
+import dev.koru.count.IncidentKind;
 import dev.koru.protocol.BuiltInMetrics;
 import java.util.List;
 

@@ -1,6 +1,6 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.IncidentKind;
+import dev.koru.count.IncidentKind;
 
 /**
  * Limits what one blocked aisle adds to the detectors. In a quiet cohort it would outweigh a day's events, and start a

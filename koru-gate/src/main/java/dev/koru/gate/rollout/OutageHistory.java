@@ -1,7 +1,7 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.CohortCounts;
-import dev.koru.gate.count.RobotGauge;
+import dev.koru.count.CohortCounts;
+import dev.koru.count.RobotGauge;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;

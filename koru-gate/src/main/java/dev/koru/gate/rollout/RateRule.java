@@ -1,7 +1,7 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.IncidentKind;
-import dev.koru.gate.count.RobotGauge;
+import dev.koru.count.IncidentKind;
+import dev.koru.count.RobotGauge;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.StageSchedule;
 import dev.koru.protocol.wire.Evidence;

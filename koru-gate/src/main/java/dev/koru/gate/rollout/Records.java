@@ -3,7 +3,7 @@ package dev.koru.gate.rollout;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import dev.koru.gate.StoredFormat;
+import dev.koru.count.StoredFormat;
 import dev.koru.protocol.wire.GateStep;
 import java.util.HashMap;
 import java.util.Map;

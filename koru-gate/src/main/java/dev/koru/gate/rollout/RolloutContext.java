@@ -1,6 +1,6 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.FleetCounts;
+import dev.koru.count.FleetCounts;
 import dev.koru.gate.design.Baselines;
 import dev.koru.gate.design.ErrorBudget;
 import dev.koru.gate.design.Layout;

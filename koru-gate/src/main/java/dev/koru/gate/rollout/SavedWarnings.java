@@ -1,6 +1,6 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.history.FleetHistory;
+import dev.koru.count.history.FleetHistory;
 import dev.koru.gate.proto.WarningsRecord;
 import dev.koru.gate.proto.WarningsRecord.Kind;
 import dev.koru.gate.proto.WarningsRecord.Warning;

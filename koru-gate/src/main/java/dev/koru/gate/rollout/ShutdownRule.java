@@ -1,8 +1,8 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.CohortCounts;
-import dev.koru.gate.count.CohortStops;
-import dev.koru.gate.count.RobotGauge;
+import dev.koru.count.CohortCounts;
+import dev.koru.count.CohortStops;
+import dev.koru.count.RobotGauge;
 import dev.koru.protocol.BuiltInMetrics;
 import java.util.Arrays;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.RecentTotals;
+import dev.koru.count.RecentTotals;
 import dev.koru.gate.design.Baselines;
 import dev.koru.gate.design.ErrorBudget;
 import dev.koru.gate.design.Layout;

@@ -1,9 +1,9 @@
 package dev.koru.gate.rollout;
 
+import dev.koru.count.history.FleetHistory;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.StageSchedule;
 import dev.koru.gate.experiment.Draw;
-import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.proto.StageRecord;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,8 +1,8 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.CohortStops;
-import dev.koru.gate.count.RobotGauge;
-import dev.koru.gate.proto.CountUpdate;
+import dev.koru.count.CohortStops;
+import dev.koru.count.RobotGauge;
+import dev.koru.count.proto.CountUpdate;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.Evidence;
 import java.util.Arrays;

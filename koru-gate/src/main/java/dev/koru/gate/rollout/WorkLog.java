@@ -1,6 +1,6 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.CohortCounts;
+import dev.koru.count.CohortCounts;
 import dev.koru.gate.experiment.Observations;
 import java.util.ArrayList;
 import java.util.Arrays;

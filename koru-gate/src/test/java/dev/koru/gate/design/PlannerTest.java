@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import dev.koru.gate.history.FleetHistory;
-import dev.koru.gate.history.HistoryRow;
+import dev.koru.count.history.FleetHistory;
+import dev.koru.count.history.HistoryRow;
 import dev.koru.gate.proto.GatePlan;
 import dev.koru.gate.proto.GateSpec;
 import dev.koru.protocol.BuiltInMetrics;

@@ -3,10 +3,10 @@ package dev.koru.gate.experiment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.koru.count.history.FleetHistory;
 import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.Planner;
-import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.proto.GateSpec;
 import java.util.Arrays;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.koru.gate.rollout;
 import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.koru.gate.count.PartitionCounter;
+import dev.koru.count.PartitionCounter;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;

@@ -4,10 +4,10 @@ import static dev.koru.gate.rollout.SimulatedFleet.CANDIDATE_MODEL_ID;
 import static dev.koru.gate.rollout.SimulatedFleet.COLLISION;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.koru.gate.count.CountedCohort;
-import dev.koru.gate.count.CriticalMetrics;
-import dev.koru.gate.count.FleetCounts;
-import dev.koru.gate.count.PartitionCounter;
+import dev.koru.count.CountedCohort;
+import dev.koru.count.CriticalMetrics;
+import dev.koru.count.FleetCounts;
+import dev.koru.count.PartitionCounter;
 import dev.koru.gate.proto.GateSpec;
 import java.time.Duration;
 import java.util.List;

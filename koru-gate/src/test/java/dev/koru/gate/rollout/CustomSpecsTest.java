@@ -2,7 +2,7 @@ package dev.koru.gate.rollout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.koru.gate.count.PartitionCounter;
+import dev.koru.count.PartitionCounter;
 import dev.koru.gate.proto.GateSpec;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;

@@ -6,7 +6,7 @@ import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static dev.koru.gate.rollout.SimulatedFleet.multiplyTakeovers;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.koru.gate.count.PartitionCounter;
+import dev.koru.count.PartitionCounter;
 import dev.koru.protocol.wire.GateHold;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;

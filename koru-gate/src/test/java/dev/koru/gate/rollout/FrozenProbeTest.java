@@ -2,7 +2,7 @@ package dev.koru.gate.rollout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.koru.gate.count.FleetCounts;
+import dev.koru.count.FleetCounts;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

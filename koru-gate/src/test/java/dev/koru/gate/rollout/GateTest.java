@@ -3,12 +3,12 @@ package dev.koru.gate.rollout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.koru.gate.count.CountedCohort;
-import dev.koru.gate.count.EventCounter;
-import dev.koru.gate.count.FleetCounts;
+import dev.koru.count.CountedCohort;
+import dev.koru.count.EventCounter;
+import dev.koru.count.FleetCounts;
+import dev.koru.count.history.FleetHistory;
 import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.design.Planner;
-import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.proto.GatePlan;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.Evidence;

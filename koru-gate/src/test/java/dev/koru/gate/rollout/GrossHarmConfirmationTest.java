@@ -5,7 +5,7 @@ import static dev.koru.gate.rollout.SimulatedFleet.multiplyTakeovers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
-import dev.koru.gate.count.FleetCounts;
+import dev.koru.count.FleetCounts;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;

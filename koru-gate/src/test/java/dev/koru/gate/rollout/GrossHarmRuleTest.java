@@ -2,9 +2,9 @@ package dev.koru.gate.rollout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.koru.gate.count.FleetCounts;
-import dev.koru.gate.count.PartitionCounter;
-import dev.koru.gate.proto.CountUpdate;
+import dev.koru.count.FleetCounts;
+import dev.koru.count.PartitionCounter;
+import dev.koru.count.proto.CountUpdate;
 import dev.koru.protocol.wire.Evidence;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,8 +4,8 @@ import static dev.koru.gate.rollout.SimulatedFleet.COHORTS_PER_SITE;
 import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.koru.gate.count.FleetCounts;
-import dev.koru.gate.proto.CountUpdate;
+import dev.koru.count.FleetCounts;
+import dev.koru.count.proto.CountUpdate;
 import dev.koru.gate.proto.GateSpec;
 import java.time.Duration;
 import java.util.function.IntPredicate;

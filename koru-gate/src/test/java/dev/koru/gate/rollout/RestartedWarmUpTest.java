@@ -4,7 +4,7 @@ import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static dev.koru.gate.rollout.SimulatedFleet.multiplyTakeovers;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.koru.gate.count.FleetCounts;
+import dev.koru.count.FleetCounts;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

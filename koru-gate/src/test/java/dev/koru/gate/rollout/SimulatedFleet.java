@@ -2,11 +2,11 @@ package dev.koru.gate.rollout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.koru.gate.count.FleetCounts;
-import dev.koru.gate.count.PartitionCounter;
+import dev.koru.count.FleetCounts;
+import dev.koru.count.PartitionCounter;
+import dev.koru.count.history.FleetHistory;
+import dev.koru.count.history.HistoryRow;
 import dev.koru.gate.design.GateCohort;
-import dev.koru.gate.history.FleetHistory;
-import dev.koru.gate.history.HistoryRow;
 import dev.koru.gate.offline.OfflineGate;
 import dev.koru.gate.proto.GateSpec;
 import dev.koru.protocol.BuiltInMetrics;

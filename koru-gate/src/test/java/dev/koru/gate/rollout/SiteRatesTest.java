@@ -2,10 +2,10 @@ package dev.koru.gate.rollout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.count.history.FleetHistory;
 import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.Planner;
-import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.proto.GateSpec;
 import java.util.Arrays;
 import java.util.stream.IntStream;

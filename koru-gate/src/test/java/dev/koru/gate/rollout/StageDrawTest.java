@@ -3,10 +3,10 @@ package dev.koru.gate.rollout;
 import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.count.history.FleetHistory;
+import dev.koru.count.history.HistoryRow;
 import dev.koru.gate.design.Forecast;
 import dev.koru.gate.design.GateCohort;
-import dev.koru.gate.history.FleetHistory;
-import dev.koru.gate.history.HistoryRow;
 import dev.koru.gate.offline.OfflineGate;
 import dev.koru.gate.proto.GatePlan;
 import dev.koru.gate.proto.GateSpec;

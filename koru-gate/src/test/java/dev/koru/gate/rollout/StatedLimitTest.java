@@ -4,8 +4,8 @@ import static dev.koru.gate.rollout.SimulatedFleet.COHORTS_PER_SITE;
 import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.koru.gate.history.FleetHistory;
-import dev.koru.gate.history.HistoryRow;
+import dev.koru.count.history.FleetHistory;
+import dev.koru.count.history.HistoryRow;
 import dev.koru.gate.proto.GateSpec;
 import dev.koru.protocol.BuiltInMetrics;
 import java.time.Duration;

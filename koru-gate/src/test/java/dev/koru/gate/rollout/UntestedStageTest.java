@@ -5,7 +5,7 @@ import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static dev.koru.gate.rollout.SimulatedFleet.multiplyTakeovers;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.koru.gate.count.FleetCounts;
+import dev.koru.count.FleetCounts;
 import dev.koru.gate.experiment.Draw;
 import dev.koru.gate.experiment.Period;
 import dev.koru.gate.proto.GateSpec;

@@ -4,7 +4,7 @@ import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.koru.gate.count.FleetCounts;
+import dev.koru.count.FleetCounts;
 import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.design.Layout;
 import dev.koru.protocol.wire.Scope;

@@ -4,12 +4,12 @@ import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.koru.gate.count.CountedCohort;
-import dev.koru.gate.count.EventCounter;
-import dev.koru.gate.count.FleetCounts;
+import dev.koru.count.CountedCohort;
+import dev.koru.count.EventCounter;
+import dev.koru.count.FleetCounts;
+import dev.koru.count.history.FleetHistory;
 import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.design.Planner;
-import dev.koru.gate.history.FleetHistory;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -1,6 +1,6 @@
 package dev.koru.ingest.replica;
 
-import dev.koru.gate.proto.CountUpdate;
+import dev.koru.count.proto.CountUpdate;
 import dev.koru.ingest.state.PartitionQueries;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.PartitionUpdate;

@@ -1,6 +1,6 @@
 package dev.koru.ingest.replica;
 
-import dev.koru.gate.count.PartitionCounter;
+import dev.koru.count.PartitionCounter;
 import dev.koru.ingest.state.ApplyResult;
 import dev.koru.ingest.state.EventTally;
 import dev.koru.protocol.BuiltInMetrics;

@@ -1,7 +1,7 @@
 package dev.koru.ingest.state;
 
-import dev.koru.gate.count.CountedCohort;
-import dev.koru.gate.count.PartitionCounter;
+import dev.koru.count.CountedCohort;
+import dev.koru.count.PartitionCounter;
 import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.protocol.wire.FleetTable;

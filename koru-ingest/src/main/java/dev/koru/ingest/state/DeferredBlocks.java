@@ -1,6 +1,6 @@
 package dev.koru.ingest.state;
 
-import dev.koru.gate.count.PartitionCounter;
+import dev.koru.count.PartitionCounter;
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.proto.PartitionSnapshot;
 import dev.koru.ingest.proto.PartitionSnapshot.DeferredBlock;

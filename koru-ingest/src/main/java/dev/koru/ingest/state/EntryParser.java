@@ -7,7 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import dev.koru.consensus.UnreadableDataException;
-import dev.koru.gate.history.FleetHistory;
+import dev.koru.count.history.FleetHistory;
 import dev.koru.ingest.encoding.Compression;
 import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionEntry;

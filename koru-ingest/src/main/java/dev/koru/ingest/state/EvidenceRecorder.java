@@ -1,6 +1,6 @@
 package dev.koru.ingest.state;
 
-import dev.koru.gate.count.PartitionCounter;
+import dev.koru.count.PartitionCounter;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.MetricSummaryReader;

@@ -1,7 +1,7 @@
 package dev.koru.ingest.state;
 
-import dev.koru.gate.history.FleetHistory;
-import dev.koru.gate.proto.CountUpdate;
+import dev.koru.count.history.FleetHistory;
+import dev.koru.count.proto.CountUpdate;
 import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.protocol.wire.IncidentContext;
 import dev.koru.protocol.wire.IncidentKeyQuery;

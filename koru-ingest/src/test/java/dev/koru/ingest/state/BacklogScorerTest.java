@@ -2,9 +2,9 @@ package dev.koru.ingest.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.koru.gate.count.CohortCounts;
-import dev.koru.gate.count.MetricSums;
-import dev.koru.gate.count.RobotGauge;
+import dev.koru.count.CohortCounts;
+import dev.koru.count.MetricSums;
+import dev.koru.count.RobotGauge;
 import dev.koru.ingest.ReportRow;
 import dev.koru.ingest.SummaryRow;
 import dev.koru.ingest.TestFleet;

@@ -3,8 +3,8 @@ package dev.koru.ingest.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.consensus.LogPosition;
-import dev.koru.gate.history.FleetHistory;
-import dev.koru.gate.proto.CohortDay;
+import dev.koru.count.history.FleetHistory;
+import dev.koru.count.proto.CohortDay;
 import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.segment.ReportFilter;

@@ -3,7 +3,7 @@ package dev.koru.ingest.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.koru.gate.count.ModelCounts;
+import dev.koru.count.ModelCounts;
 import dev.koru.ingest.ReportRow;
 import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.encoding.Compression;

@@ -4,9 +4,9 @@ import static dev.koru.ingest.TestFleet.createSummaryFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.koru.gate.count.FleetCounts;
-import dev.koru.gate.count.ModelCounts;
-import dev.koru.gate.count.RobotGauge;
+import dev.koru.count.FleetCounts;
+import dev.koru.count.ModelCounts;
+import dev.koru.count.RobotGauge;
 import dev.koru.ingest.ReportRow;
 import dev.koru.ingest.SummaryRow;
 import dev.koru.ingest.TestFleet;

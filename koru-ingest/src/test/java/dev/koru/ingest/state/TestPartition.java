@@ -2,7 +2,7 @@ package dev.koru.ingest.state;
 
 import dev.koru.consensus.LogPosition;
 import dev.koru.consensus.SnapshotWriter;
-import dev.koru.gate.count.FleetCounts;
+import dev.koru.count.FleetCounts;
 import dev.koru.ingest.ReportRow;
 import dev.koru.ingest.SummaryRow;
 import dev.koru.ingest.TestFleet;

@@ -1,6 +1,6 @@
 package dev.koru.simulator.evaluation;
 
-import dev.koru.gate.count.EventCounter;
+import dev.koru.count.EventCounter;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.simulator.fleet.HealthSink;
 import dev.koru.simulator.fleet.ReportFeed;

@@ -1,7 +1,7 @@
 package dev.koru.simulator.evaluation;
 
 import dev.koru.controller.gate.GateConversions;
-import dev.koru.gate.count.CountedCohort;
+import dev.koru.count.CountedCohort;
 import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.offline.OfflineGate;
 import dev.koru.gate.proto.GateSpec;

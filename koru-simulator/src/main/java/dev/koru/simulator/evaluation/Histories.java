@@ -1,10 +1,10 @@
 package dev.koru.simulator.evaluation;
 
 import dev.koru.controller.gate.GateConversions;
-import dev.koru.gate.count.EventCounter;
-import dev.koru.gate.count.FleetCounts;
-import dev.koru.gate.history.FleetHistory;
-import dev.koru.gate.history.HistoryRow;
+import dev.koru.count.EventCounter;
+import dev.koru.count.FleetCounts;
+import dev.koru.count.history.FleetHistory;
+import dev.koru.count.history.HistoryRow;
 import dev.koru.simulator.fleet.FleetLayout.Site;
 import dev.koru.simulator.fleet.FleetModel;
 import dev.koru.simulator.fleet.HistoryGenerator;

@@ -1,6 +1,6 @@
 package dev.koru.simulator.evaluation;
 
-import dev.koru.gate.history.FleetHistory;
+import dev.koru.count.history.FleetHistory;
 import dev.koru.simulator.fleet.FleetModel;
 
 /** One run of a fleet, with the history that precedes it. */

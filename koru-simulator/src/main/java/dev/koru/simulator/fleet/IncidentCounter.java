@@ -2,7 +2,7 @@ package dev.koru.simulator.fleet;
 
 import dev.koru.api.report.EventCounts;
 import dev.koru.api.report.HistoryRow;
-import dev.koru.gate.count.PartitionCounter;
+import dev.koru.count.PartitionCounter;
 import dev.koru.simulator.fleet.FleetLayout.Cohort;
 import dev.koru.simulator.scenario.MetricTable;
 import java.time.Instant;

@@ -1,6 +1,6 @@
 package dev.koru.simulator.fleet;
 
-import dev.koru.gate.count.PartitionCounter;
+import dev.koru.count.PartitionCounter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,8 +2,8 @@ package dev.koru.simulator.replay;
 
 import dev.koru.api.report.HistoryRow;
 import dev.koru.controller.gate.GateConversions;
-import dev.koru.gate.count.PartitionCounter;
-import dev.koru.gate.history.FleetHistory;
+import dev.koru.count.PartitionCounter;
+import dev.koru.count.history.FleetHistory;
 import dev.koru.gate.offline.OfflineGate;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
@@ -86,7 +86,7 @@ public final class GateReplay {
         return createResult();
     }
 
-    private dev.koru.gate.history.HistoryRow convertRow(HistoryRow row) {
+    private dev.koru.count.history.HistoryRow convertRow(HistoryRow row) {
         Map<Integer, Long> customCounts = new HashMap<>();
         for (MetricDefinition metric : plan.defineCustomMetrics()) {
             Optional.ofNullable(row.counters().get(metric.getName()))

@@ -1,7 +1,7 @@
 package dev.koru.simulator.replay;
 
 import dev.koru.api.report.StoredReport;
-import dev.koru.gate.count.PartitionCounter;
+import dev.koru.count.PartitionCounter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

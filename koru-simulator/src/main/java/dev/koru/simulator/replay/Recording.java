@@ -9,7 +9,7 @@ import dev.koru.api.json.Json;
 import dev.koru.api.json.MappingErrors;
 import dev.koru.api.report.EventCounts;
 import dev.koru.api.report.StoredReport;
-import dev.koru.gate.count.PartitionCounter;
+import dev.koru.count.PartitionCounter;
 import dev.koru.protocol.report.HealthReport;
 import java.io.IOException;
 import java.io.InputStream;

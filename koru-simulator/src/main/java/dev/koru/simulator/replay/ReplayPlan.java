@@ -8,7 +8,7 @@ import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.StageSpec;
 import dev.koru.controller.api.MetricService;
 import dev.koru.controller.gate.GateConversions;
-import dev.koru.gate.count.PartitionCounter;
+import dev.koru.count.PartitionCounter;
 import dev.koru.gate.proto.GateSpec;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.MetricDefinition;

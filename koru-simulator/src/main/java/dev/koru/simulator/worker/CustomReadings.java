@@ -1,6 +1,6 @@
 package dev.koru.simulator.worker;
 
-import dev.koru.gate.count.PartitionCounter;
+import dev.koru.count.PartitionCounter;
 import dev.koru.protocol.report.MetricReading;
 import dev.koru.simulator.fleet.SiteSimulation;
 import dev.koru.simulator.scenario.MetricTable;

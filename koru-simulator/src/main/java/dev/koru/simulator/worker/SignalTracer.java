@@ -1,6 +1,6 @@
 package dev.koru.simulator.worker;
 
-import dev.koru.gate.count.PartitionCounter;
+import dev.koru.count.PartitionCounter;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.simulator.wire.HealthSignal;

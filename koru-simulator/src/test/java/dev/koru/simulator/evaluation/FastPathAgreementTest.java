@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import dev.koru.gate.history.FleetHistory;
+import dev.koru.count.history.FleetHistory;
+import dev.koru.count.proto.CohortDay;
 import dev.koru.gate.offline.OfflineGate;
-import dev.koru.gate.proto.CohortDay;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.simulator.fleet.FleetModel;
 import dev.koru.simulator.fleet.HealthSink;

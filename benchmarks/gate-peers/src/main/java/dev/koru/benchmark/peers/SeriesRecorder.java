@@ -1,6 +1,6 @@
 package dev.koru.benchmark.peers;
 
-import dev.koru.gate.count.PartitionCounter;
+import dev.koru.count.PartitionCounter;
 import dev.koru.simulator.fleet.FleetLayout.Cohort;
 import dev.koru.simulator.fleet.FleetModel;
 import dev.koru.simulator.fleet.HealthSink;

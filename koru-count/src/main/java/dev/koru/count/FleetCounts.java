@@ -1,0 +1,204 @@
+package dev.koru.count;
+
+import dev.koru.count.proto.CountUpdate;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest counts of every cohort. A controller replica has one, which all of its gates read. It is rebuilt from the
+ * partitions' updates, so nothing in it is stored. Not thread-safe.
+ */
+public final class FleetCounts {
+    static final int FORMAT_VERSION = 1;
+
+    final boolean extrapolates;
+    final SumTable sums;
+    final CriticalMetrics criticalMetrics = new CriticalMetrics();
+    final ModelCounts emptyModel = new ModelCounts(this, -1, ModelCounts.RETIRED_MODEL_ID);
+    long version;
+    private @Nullable CohortCounts[] cohortsById = {};
+
+    /** The version of each cohort's latest change, so that an update visits only the cohorts that it lists. */
+    private long[] versionsById = {};
+
+    private final Map<Integer, PartitionStream> partitions = new HashMap<>();
+    private long timeMillis;
+    private long skippedMillis;
+    private long unverifiedMillis;
+
+    public FleetCounts() {
+        this(true);
+    }
+
+    FleetCounts(boolean extrapolates) {
+        this.extrapolates = extrapolates;
+        sums = new SumTable(extrapolates);
+    }
+
+    /** Sets the generation of the log from which a partition's next update comes. A recovery or rebuild raises it, and can lower the counts. */
+    public void setGeneration(int partitionId, long generation) {
+        partitions.computeIfAbsent(partitionId, id -> new PartitionStream()).raiseGeneration(generation);
+    }
+
+    /** Applies an update that spent no time in transit. */
+    public void applyUpdate(int partitionId, CountUpdate update, long nowMillis) {
+        applyUpdate(partitionId, update, nowMillis, 0);
+    }
+
+    /**
+     * Applies the next update of a partition's stream, which must begin with a complete update.
+     *
+     * @param nowMillis the clock that the gates get
+     * @param ageMillis the time since the partition sent {@code update}, which dates its events
+     * @throws IllegalArgumentException if {@code update} has another format version
+     */
+    public void applyUpdate(int partitionId, CountUpdate update, long nowMillis, long ageMillis) {
+        StoredFormat.checkVersion("count update", update.getFormatVersion(), FORMAT_VERSION);
+        advanceTime(nowMillis);
+        PartitionStream partition = partitions.computeIfAbsent(partitionId, id -> new PartitionStream());
+        if (partition.isStale(update, timeMillis)) {
+            return;
+        }
+        double gapSeconds = partition.recordUpdate(update, timeMillis);
+        for (CountUpdate.Cohort row : update.getCohortsList()) {
+            boolean moves = !partition.hasCohort(row.getCohortId());
+            if (!moves || moveCohort(row.getCohortId(), partitionId, partition)) {
+                getCohort(row.getCohortId()).adoptGeneration(partition.getGeneration(), row, moves);
+                getCohort(row.getCohortId()).applyRow(row, timeMillis - ageMillis - update.getTimeMillis(), gapSeconds);
+            }
+        }
+        if (gapSeconds > 0) {
+            partition.streamCohortIds().forEach(id -> getCohort(id).announceGap(gapSeconds));
+        }
+    }
+
+    /** Returns whether the cohort's partition knows {@code modelId} as an unpromoted candidate that has critical events. */
+    public boolean isUnpromoted(int cohortId, long modelId) {
+        return partitions.values().stream()
+                .anyMatch(partition -> partition.hasCohort(cohortId) && partition.isUnpromoted(modelId));
+    }
+
+    /** Returns whether one of {@code partitionIds} publishes the cohort. */
+    public boolean isInPartitions(int cohortId, Set<Integer> partitionIds) {
+        return partitionIds.stream()
+                .map(partitions::get)
+                .anyMatch(partition -> partition != null && partition.hasCohort(cohortId));
+    }
+
+    /** Returns when the oldest posted incident occurred that a partition has yet to filter; {@link Long#MAX_VALUE} if none has any. */
+    public long getOldestQueuedMillis() {
+        long oldestMillis = Long.MAX_VALUE;
+        for (PartitionStream partition : partitions.values()) {
+            oldestMillis = Math.min(oldestMillis, partition.getOldestQueuedMillis());
+        }
+        return oldestMillis;
+    }
+
+    /** Returns the counts of a cohort, as a view that stays current. */
+    public CohortCounts getCohort(int cohortId) {
+        if (cohortId >= cohortsById.length) {
+            cohortsById = Arrays.copyOf(cohortsById, cohortId + 1 + cohortId / 4);
+            versionsById = Arrays.copyOf(versionsById, cohortsById.length);
+        }
+        CohortCounts cohort = cohortsById[cohortId];
+        if (cohort == null) {
+            cohort = new CohortCounts(cohortId, this);
+            cohortsById[cohortId] = cohort;
+        }
+        return cohort;
+    }
+
+    /** Returns the sums whose {@link MetricSums#getOffset} is {@code offset}. */
+    public MetricSums getSums(int offset) {
+        return new MetricSums(sums, offset);
+    }
+
+    /** Moves the clock forward. An earlier {@code nowMillis} has no effect. */
+    public void advanceTime(long nowMillis) {
+        long previousMillis = timeMillis;
+        timeMillis = Math.max(timeMillis, nowMillis);
+        if (timeMillis / RecentTotals.DECAY_INTERVAL_MILLIS > previousMillis / RecentTotals.DECAY_INTERVAL_MILLIS) {
+            streamCohorts().forEach(cohort -> cohort.getRecentTotals().decay(timeMillis));
+        }
+    }
+
+    /** Sets the clock forward or back without any time passing. Close all gates first. */
+    public void shiftClock(long shiftMillis) {
+        timeMillis += shiftMillis;
+        partitions.values().forEach(partition -> partition.shiftClock(shiftMillis));
+        streamCohorts().forEach(cohort -> cohort.shiftClock(shiftMillis));
+    }
+
+    /** Returns the total time that has passed without the clock, in outages. An event's age includes it. */
+    public long getSkippedMillis() {
+        return skippedMillis;
+    }
+
+    public void setSkippedMillis(long newSkippedMillis) {
+        skippedMillis = newSkippedMillis;
+    }
+
+    /** Returns the total time that the clock has taken from a wall clock, after restarts. It counts toward no soak. */
+    public long getUnverifiedMillis() {
+        return unverifiedMillis;
+    }
+
+    public void setUnverifiedMillis(long newUnverifiedMillis) {
+        unverifiedMillis = newUnverifiedMillis;
+    }
+
+    public long getTimeMillis() {
+        return timeMillis;
+    }
+
+    /** Returns the version of a change of a cohort that {@link #getCohort} has returned. */
+    long recordChange(int cohortId) {
+        versionsById[cohortId] = ++version;
+        return version;
+    }
+
+    void retainCohorts(BitSet cohortIds) {
+        for (int id = cohortIds.nextClearBit(0); id < cohortsById.length; id = cohortIds.nextClearBit(id + 1)) {
+            cohortsById[id] = null;
+            versionsById[id] = 0;
+        }
+    }
+
+    /** Snapshots are written without {@code withFloods}. */
+    CountUpdate.Builder createUpdate(long sinceVersion, boolean withFloods) {
+        CountUpdate.Builder update = CountUpdate.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .setTimeMillis(timeMillis)
+                .addAllUnpromotedModelIds(criticalMetrics.listUnpromotedModelIds());
+        for (int id = 0; version > sinceVersion && id < versionsById.length; id++) {
+            if (versionsById[id] > sinceVersion) {
+                update.addCohorts(getCohort(id).createRow(sinceVersion, withFloods));
+            }
+        }
+        return update;
+    }
+
+    /** Returns false for a row that its partition sent before a split. It would lower the counts, and repeat their events. */
+    private boolean moveCohort(int cohortId, int partitionId, PartitionStream partition) {
+        if (!partition.addCohort(cohortId, timeMillis)) {
+            return false;
+        }
+        partitions.forEach((otherId, other) -> {
+            if (otherId != partitionId) {
+                // The child of a split has the higher id.
+                other.removeCohort(cohortId, otherId < partitionId, timeMillis);
+            }
+        });
+        return true;
+    }
+
+    private Stream<CohortCounts> streamCohorts() {
+        return Arrays.stream(cohortsById).filter(Objects::nonNull);
+    }
+}

@@ -1,0 +1,319 @@
+package dev.koru.count;
+
+import dev.koru.count.proto.CountUpdate;
+import dev.koru.protocol.BuiltInMetrics;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
+
+/** The cumulative counts of one cohort on one model. */
+public final class ModelCounts {
+    /** The model under which the counts of evicted models are kept, so that a cohort's totals never fall. */
+    static final long RETIRED_MODEL_ID = -1;
+
+    // The fields of one metric in values. The counts by IncidentKind come first.
+    private static final int RAW_COUNT = 4;
+    private static final int LAST_EVENT_MILLIS = 5;
+    private static final int AFFECTED_ROBOT_COUNT = 6;
+    private static final int VERSION = 7;
+    private static final int STALE_COUNT = 8;
+    private static final int FLOODING_ROBOT_COUNT = 9;
+    private static final int FLOOD_END_MILLIS = 10;
+    // Set by applyIncidents only.
+    private static final int LAST_EVENT_LOG_MILLIS = 11;
+    private static final int FIELD_COUNT = 12;
+
+    private static final double MAX_UNANNOUNCED_CHANGE = 0.15;
+
+    /** A partition publishes working time every 2 s. If it stops, its robots must not seem to work without incidents. */
+    private static final long MAX_UPDATE_INTERVAL_MILLIS = 5000;
+
+    final long modelId;
+    long version;
+    double backlogSeconds;
+    private final FleetCounts fleet;
+    private final int cohortId;
+    private final int[] robotCounts = new int[RobotGauge.ALL.size()];
+    private long[] values = new long[0];
+
+    /** By metric id. Empty unless a rollout of this model has critical events. */
+    private Map<Integer, EventTimes> eventTimes = Map.of();
+
+    private double workingSeconds;
+    private long updatedMillis;
+    private long maxExtrapolationMillis = Long.MAX_VALUE;
+    private int announcedWorkingCount;
+
+    ModelCounts(FleetCounts fleet, int cohortId, long modelId) {
+        this.cohortId = cohortId;
+        this.fleet = fleet;
+        this.modelId = modelId;
+    }
+
+    public int getRobotCount(RobotGauge gauge) {
+        return robotCounts[gauge.ordinal()];
+    }
+
+    /** Returns the working time. Outside a partition, working robots add to it between updates. */
+    public double getWorkingSeconds() {
+        return fleet.extrapolates
+                ? workingSeconds
+                        + getRobotCount(RobotGauge.WORKING)
+                                * 0.001
+                                * (double) Math.min(fleet.getTimeMillis() - updatedMillis, maxExtrapolationMillis)
+                : workingSeconds;
+    }
+
+    /** Returns the number of events that passed both filters. */
+    public long getEventCount(int metricId) {
+        return getCount(metricId, IncidentKind.TIMELY) + getCount(metricId, IncidentKind.UNTIMED);
+    }
+
+    public long getDebouncedCount(int metricId) {
+        return getEventCount(metricId) + getCount(metricId, IncidentKind.REPEAT);
+    }
+
+    public long getRawCount(int metricId) {
+        return getValue(metricId, RAW_COUNT);
+    }
+
+    /** Returns the number of raw events that arrived too late for the statistical tests. No other count has them. */
+    public long getStaleCount(int metricId) {
+        return getValue(metricId, STALE_COUNT);
+    }
+
+    /** Returns when the most recently added event occurred; 0 if there is none. */
+    public long getLastEventMillis(int metricId) {
+        return getValue(metricId, LAST_EVENT_MILLIS);
+    }
+
+    /** Returns the number of raw and stale events. */
+    public long getTotalCount(int metricId) {
+        return getRawCount(metricId) + getStaleCount(metricId);
+    }
+
+    /**
+     * Returns how many raw and stale events occurred from {@code startMillis} to {@code endMillis} inclusive, without the
+     * first {@code skippedCount} that arrived. The keys are their times on the partition's log clock, which no recovery
+     * changes. Unless the metric is critical, all have the time of the last.
+     */
+    public Map<Long, Long> countEventsByLogTime(int metricId, long skippedCount, long startMillis, long endMillis) {
+        EventTimes times = eventTimes.getOrDefault(metricId, new EventTimes());
+        long lastMillis = getLastEventMillis(metricId);
+        long lastCount = Math.max(0, getTotalCount(metricId) - Math.max(skippedCount, times.getLastNumber()));
+        Map<Long, Long> counts = times.countEvents(skippedCount, startMillis, endMillis);
+        if (lastCount > 0 && lastMillis >= startMillis && lastMillis <= endMillis) {
+            counts.merge(getValue(metricId, LAST_EVENT_LOG_MILLIS), lastCount, Long::sum);
+        }
+        return counts;
+    }
+
+    long getCount(int metricId, IncidentKind kind) {
+        return getValue(metricId, kind.ordinal());
+    }
+
+    int getPublishedAffectedCount(int metricId) {
+        return (int) getValue(metricId, AFFECTED_ROBOT_COUNT);
+    }
+
+    /** A partition publishes the count only with events, so it expires when they stop. */
+    int getPublishedFloodingCount(int metricId) {
+        return fleet.getTimeMillis() <= getValue(metricId, FLOOD_END_MILLIS)
+                ? (int) getValue(metricId, FLOODING_ROBOT_COUNT)
+                : 0;
+    }
+
+    void addIncident(int metricId, IncidentKind kind, long rawCount, long occurredMillis) {
+        int offset = beginEvents(metricId, occurredMillis);
+        if (kind != IncidentKind.DROPPED) {
+            values[offset + kind.ordinal()]++;
+        }
+        values[offset + RAW_COUNT] += rawCount;
+    }
+
+    void addStaleEvents(int metricId, long count, long occurredMillis) {
+        int offset = beginEvents(metricId, occurredMillis);
+        values[offset + STALE_COUNT] += count;
+    }
+
+    /** Frees the event times of the metrics that are no longer critical, here and on the controllers. */
+    void removeUnusedEventTimes() {
+        for (int metricId : List.copyOf(eventTimes.keySet())) {
+            if (fleet.criticalMetrics.getEntryLimit(modelId, metricId, Long.MIN_VALUE) == 0) {
+                eventTimes.remove(metricId);
+                markMetricChanged(metricId);
+            }
+        }
+    }
+
+    void addWorkingSeconds(double seconds) {
+        workingSeconds += seconds;
+    }
+
+    /** Returns whether the change is large enough to be announced at once. */
+    boolean changeRobotCount(RobotGauge gauge, int change) {
+        if (gauge == RobotGauge.WORKING) {
+            workingSeconds = getWorkingSeconds();
+            updatedMillis = fleet.getTimeMillis();
+        }
+        robotCounts[gauge.ordinal()] += change;
+        int workingCount = getRobotCount(RobotGauge.WORKING);
+        if (change == 0
+                || (gauge == RobotGauge.WORKING
+                        && Math.abs(workingCount - announcedWorkingCount)
+                                <= MAX_UNANNOUNCED_CHANGE * announcedWorkingCount)) {
+            return false;
+        }
+        announcedWorkingCount = workingCount;
+        markChanged();
+        return true;
+    }
+
+    long prefetchCounts() {
+        long sum = robotCounts[0] + updatedMillis;
+        for (int metricId = 0; metricId <= BuiltInMetrics.SILENCE; metricId++) {
+            sum += getRawCount(metricId);
+        }
+        return sum;
+    }
+
+    int getMetricIdLimit() {
+        return values.length / FIELD_COUNT;
+    }
+
+    boolean isEvictable() {
+        return modelId != RETIRED_MODEL_ID && Arrays.stream(robotCounts).allMatch(count -> count == 0);
+    }
+
+    void addCounts(ModelCounts other) {
+        markChanged();
+        workingSeconds += other.workingSeconds;
+        for (int metricId = 0; metricId < other.getMetricIdLimit(); metricId++) {
+            if (other.getValue(metricId, VERSION) > 0) {
+                int offset = reserveMetric(metricId);
+                for (int field = 0; field <= RAW_COUNT; field++) {
+                    values[offset + field] += other.values[offset + field];
+                }
+                values[offset + VERSION] = version;
+            }
+        }
+    }
+
+    void markChanged() {
+        version = fleet.recordChange(cohortId);
+    }
+
+    CountUpdate.Model createRow(
+            long sinceVersion, IntUnaryOperator affectedRobotCounter, IntUnaryOperator floodingRobotCounter) {
+        CountUpdate.Model.Builder row = CountUpdate.Model.newBuilder()
+                .setModelId(modelId)
+                .setWorkingSeconds(getWorkingSeconds())
+                .setBacklogSeconds(backlogSeconds);
+        for (int count : robotCounts) {
+            row.addRobotCounts(count);
+        }
+        for (int metricId = 0; metricId < getMetricIdLimit(); metricId++) {
+            if (getValue(metricId, VERSION) > sinceVersion) {
+                CountUpdate.Incidents.Builder incidents = CountUpdate.Incidents.newBuilder()
+                        .setMetricId(metricId)
+                        .setRawCount(getRawCount(metricId))
+                        .setStaleCount(getStaleCount(metricId))
+                        .setLastEventMillis(getLastEventMillis(metricId))
+                        .setAffectedRobotCount(affectedRobotCounter.applyAsInt(metricId))
+                        .setFloodingRobotCount(floodingRobotCounter.applyAsInt(metricId));
+                for (IncidentKind kind : IncidentKind.STORED) {
+                    incidents.addKindCounts(getCount(metricId, kind));
+                }
+                EventTimes times = eventTimes.get(metricId);
+                if (times != null) {
+                    times.writeRow(incidents, sinceVersion);
+                }
+                row.addIncidents(incidents);
+            }
+        }
+        return row.build();
+    }
+
+    /** Copies everything but the incidents from {@code row}, and returns whether that must be announced. */
+    boolean applyWork(CountUpdate.Model row) {
+        boolean announce = false;
+        for (RobotGauge gauge : RobotGauge.ALL) {
+            announce |= changeRobotCount(gauge, row.getRobotCounts(gauge.ordinal()) - getRobotCount(gauge));
+        }
+        workingSeconds = row.getWorkingSeconds();
+        maxExtrapolationMillis = MAX_UPDATE_INTERVAL_MILLIS;
+        backlogSeconds = row.getBacklogSeconds();
+        markChanged();
+        return announce;
+    }
+
+    void applyIncidents(CountUpdate.Incidents row, long clockOffsetMillis) {
+        int offset = reserveMetric(row.getMetricId());
+        for (IncidentKind kind : IncidentKind.STORED) {
+            values[offset + kind.ordinal()] = row.getKindCounts(kind.ordinal());
+        }
+        values[offset + RAW_COUNT] = row.getRawCount();
+        values[offset + STALE_COUNT] = row.getStaleCount();
+        values[offset + LAST_EVENT_MILLIS] = row.getLastEventMillis() + clockOffsetMillis;
+        values[offset + LAST_EVENT_LOG_MILLIS] = row.getLastEventMillis();
+        values[offset + AFFECTED_ROBOT_COUNT] = row.getAffectedRobotCount();
+        values[offset + FLOODING_ROBOT_COUNT] = row.getFloodingRobotCount();
+        values[offset + FLOOD_END_MILLIS] = fleet.getTimeMillis() + TrackedRobot.DEBOUNCE_MILLIS;
+        values[offset + VERSION] = version;
+        if (row.getRetainedTimeCount() > 0) {
+            reserveEventTimes(row.getMetricId()).applyRow(row, clockOffsetMillis, version);
+        } else if (!eventTimes.isEmpty()) {
+            eventTimes.remove(row.getMetricId());
+        }
+    }
+
+    void shiftClock(long shiftMillis) {
+        updatedMillis += shiftMillis;
+        for (int index = LAST_EVENT_MILLIS; index < values.length; index += FIELD_COUNT) {
+            values[index] += shiftMillis;
+            values[index + FLOOD_END_MILLIS - LAST_EVENT_MILLIS] += shiftMillis;
+        }
+        eventTimes.values().forEach(times -> times.shiftClock(shiftMillis));
+    }
+
+    /** Dates the events that the caller is about to add, and returns the metric's offset in {@link #values}. */
+    private int beginEvents(int metricId, long occurredMillis) {
+        int offset = markMetricChanged(metricId);
+        long previousMillis = values[offset + LAST_EVENT_MILLIS];
+        int entryLimit =
+                fleet.criticalMetrics.getEntryLimit(modelId, metricId, Math.min(previousMillis, occurredMillis));
+        if (entryLimit > 0 && previousMillis != occurredMillis && getTotalCount(metricId) > 0) {
+            reserveEventTimes(metricId).addEntry(getTotalCount(metricId), previousMillis, version, entryLimit);
+        }
+        values[offset + LAST_EVENT_MILLIS] = occurredMillis;
+        return offset;
+    }
+
+    private int markMetricChanged(int metricId) {
+        int offset = reserveMetric(metricId);
+        markChanged();
+        values[offset + VERSION] = version;
+        return offset;
+    }
+
+    private EventTimes reserveEventTimes(int metricId) {
+        if (eventTimes.isEmpty()) {
+            eventTimes = new HashMap<>();
+        }
+        return eventTimes.computeIfAbsent(metricId, id -> new EventTimes());
+    }
+
+    private long getValue(int metricId, int field) {
+        int index = metricId * FIELD_COUNT + field;
+        return index < values.length ? values[index] : 0;
+    }
+
+    private int reserveMetric(int metricId) {
+        if (metricId * FIELD_COUNT >= values.length) {
+            values = Arrays.copyOf(values, (metricId + 1) * FIELD_COUNT);
+        }
+        return metricId * FIELD_COUNT;
+    }
+}

@@ -1,0 +1,138 @@
+package dev.koru.count;
+
+import dev.koru.count.proto.CounterSnapshot;
+import dev.koru.protocol.BuiltInMetrics;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The robots of one cohort, the filters that span them, and its history. */
+final class TrackedCohort implements RobotCounter {
+    private static final int MAX_DISTINCT_DEPTH = DistinctFilter.MAX_DEPTH;
+    private static final double MAX_VALUE_OVER_MEDIAN = 4;
+    private static final double MEDIAN_STEP = 1.002;
+
+    final int id;
+    final CohortCounts counts;
+    final DayRecorder history;
+    final List<TrackedRobot> robots = new ArrayList<>();
+    final StopTracker stops = new StopTracker();
+
+    /** By metric id, the robots of the latest counted events, newest first. A robot's number is its id plus 1. */
+    private int[] recentRobotNumbers = new int[MAX_DISTINCT_DEPTH * (BuiltInMetrics.CRASH + 1)];
+
+    private double[] medianValues = new double[0];
+    private long lastSilenceMillis = TrackedRobot.NEVER;
+
+    TrackedCohort(int id, FleetCounts fleet) {
+        this.id = id;
+        counts = fleet.getCohort(id);
+        history = new DayRecorder(counts);
+        counts.attachRobots(this);
+        counts.getRecentTotals().reset(fleet.getTimeMillis());
+    }
+
+    /** Records a debounced event, and returns false if its robot had one of the cohort's latest counted events. */
+    boolean acceptDistinctEvent(TrackedRobot robot, int metricId) {
+        int offset = metricId * MAX_DISTINCT_DEPTH;
+        if (offset >= recentRobotNumbers.length) {
+            recentRobotNumbers = Arrays.copyOf(recentRobotNumbers, offset + MAX_DISTINCT_DEPTH);
+        }
+        for (int i = DistinctFilter.getDepth(robots.size()) - 1; i >= 0; i--) {
+            if (recentRobotNumbers[offset + i] == robot.id + 1
+                    && i
+                            < DistinctFilter.getDepth(counts.getRobotCount(RobotGauge.REPORTING)
+                                    + counts.getRobotCount(RobotGauge.SILENT))) {
+                return false;
+            }
+        }
+        for (int i = MAX_DISTINCT_DEPTH - 1; i > 0; i--) {
+            recentRobotNumbers[offset + i] = recentRobotNumbers[offset + i - 1];
+        }
+        recentRobotNumbers[offset] = robot.id + 1;
+        return true;
+    }
+
+    int prefetchFilter() {
+        return recentRobotNumbers[recentRobotNumbers.length - 1] + robots.size();
+    }
+
+    /** One access point serves many robots, so gaps that start together are one event. */
+    boolean acceptSilence(long nowMillis) {
+        if (nowMillis - lastSilenceMillis < TrackedRobot.DEBOUNCE_MILLIS) {
+            return false;
+        }
+        lastSilenceMillis = nowMillis;
+        return true;
+    }
+
+    void addStop(TrackedRobot robot, long modelId, boolean unclean) {
+        counts.addStop(stops.addStop(robot, modelId, unclean, counts.getTimeMillis()));
+    }
+
+    /** Limits a nonnegative {@code value} to a multiple of the cohort's running median, which it also updates. */
+    double clipValue(int metricId, double value) {
+        if (metricId >= medianValues.length) {
+            medianValues = Arrays.copyOf(medianValues, metricId + 1);
+        }
+        if (value > 0) {
+            // The first values take large steps, so that an outlier among them is soon forgotten.
+            double step = Math.max(MEDIAN_STEP, 1 + 2 / (1 + counts.getSums().getDenominator(metricId)));
+            double median = medianValues[metricId];
+            medianValues[metricId] = median == 0 ? value : Math.max(median / step, Math.min(median * step, value));
+        }
+        return Math.min(value, MAX_VALUE_OVER_MEDIAN * medianValues[metricId]);
+    }
+
+    CounterSnapshot.Cohort saveState() {
+        CounterSnapshot.Cohort.Builder state =
+                CounterSnapshot.Cohort.newBuilder().setId(id).setLastSilenceMillis(lastSilenceMillis);
+        robots.forEach(robot -> state.addRobots(robot.saveState()));
+        Arrays.stream(recentRobotNumbers).forEach(state::addRecentRobotNumbers);
+        Arrays.stream(medianValues).forEach(state::addMedianValues);
+        history.saveState(state);
+        return state.build();
+    }
+
+    /** Restores a cohort that has just been configured with the robots of {@code state}. */
+    void restoreState(CounterSnapshot.Cohort state) {
+        for (int i = 0; i < robots.size(); i++) {
+            robots.get(i).restoreState(state.getRobots(i));
+        }
+        recentRobotNumbers = state.getRecentRobotNumbersList().stream()
+                .mapToInt(Integer::intValue)
+                .toArray();
+        medianValues = state.getMedianValuesList().stream()
+                .mapToDouble(Double::doubleValue)
+                .toArray();
+        lastSilenceMillis = state.getLastSilenceMillis();
+        history.restoreState(state);
+    }
+
+    @Override
+    public int countDeferredSilences() {
+        int count = 0;
+        for (TrackedRobot robot : robots) {
+            count += robot.silenceDeferred ? 1 : 0;
+        }
+        return count;
+    }
+
+    @Override
+    public int countFloodingRobots(int metricId, long modelId, long nowMillis) {
+        int count = 0;
+        for (TrackedRobot robot : robots) {
+            count += robot.getModelId() == modelId && robot.isFlooding(metricId, nowMillis) ? 1 : 0;
+        }
+        return count;
+    }
+
+    @Override
+    public int countAffectedRobots(int metricId, long nowMillis) {
+        int count = 0;
+        for (TrackedRobot robot : robots) {
+            count += robot.isAffected(metricId, nowMillis) ? 1 : 0;
+        }
+        return count;
+    }
+}

@@ -1,2 +1,0 @@
-/** Event history of the fleet, from which baselines and calibration are estimated. */
-package dev.koru.gate.history;
