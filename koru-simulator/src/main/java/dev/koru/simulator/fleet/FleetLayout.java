@@ -4,6 +4,7 @@ import dev.koru.simulator.scenario.Checks;
 import dev.koru.simulator.scenario.Disturbance.Scope;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +19,7 @@ public final class FleetLayout {
     private final List<Site> sites;
     private final List<Cohort> cohorts;
     private final int[] cohortIndexByRobot;
+    private final List<List<String>> labelsByCohort;
 
     /** A warehouse. */
     public record Site(int index, String name, List<Cohort> cohorts, int firstRobot, int robotCount) {}
@@ -47,6 +49,7 @@ public final class FleetLayout {
                 case HARDWARE_REVISION -> hardwareRevision;
                 case TASK -> task;
                 case COHORT -> getName();
+                case LABEL -> throw new IllegalArgumentException("a cohort has several scopes of kind label");
             };
         }
     }
@@ -70,7 +73,7 @@ public final class FleetLayout {
         FleetLayout build() {
             Checks.require(cohortCount > 0, "a fleet must have at least one cohort");
             finishSite();
-            return new FleetLayout(sites);
+            return new FleetLayout(sites, Collections.nCopies(cohortCount, List.of()));
         }
 
         private void finishSite() {
@@ -85,7 +88,8 @@ public final class FleetLayout {
         }
     }
 
-    private FleetLayout(List<Site> sites) {
+    private FleetLayout(List<Site> sites, List<List<String>> labelsByCohort) {
+        this.labelsByCohort = labelsByCohort;
         this.sites = List.copyOf(sites);
         cohorts = sites.stream().flatMap(site -> site.cohorts().stream()).toList();
         cohortIndexByRobot = new int[sites.stream().mapToInt(Site::robotCount).sum()];
@@ -93,6 +97,22 @@ public final class FleetLayout {
             Arrays.fill(
                     cohortIndexByRobot, cohort.firstRobot(), cohort.firstRobot() + cohort.robotCount(), cohort.index());
         }
+    }
+
+    FleetLayout withLabels(List<List<String>> newLabelsByCohort) {
+        return new FleetLayout(
+                sites, newLabelsByCohort.stream().map(List::copyOf).toList());
+    }
+
+    /** Returns the cohort's labels, each as {@code NAME=VALUE}. */
+    public List<String> getLabels(Cohort cohort) {
+        return labelsByCohort.get(cohort.index());
+    }
+
+    List<Cohort> listLabeledCohorts(String label) {
+        return cohorts.stream()
+                .filter(cohort -> getLabels(cohort).contains(label))
+                .toList();
     }
 
     public List<Site> getSites() {

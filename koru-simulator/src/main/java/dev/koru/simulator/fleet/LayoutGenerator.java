@@ -1,7 +1,12 @@
 package dev.koru.simulator.fleet;
 
+import dev.koru.simulator.scenario.FleetLabel;
 import dev.koru.simulator.scenario.FleetShape;
+import dev.koru.simulator.scenario.ScenarioException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 
@@ -20,9 +25,42 @@ final class LayoutGenerator {
         Arrays.setAll(siteWeights, index -> Sampling.drawLognormal(random, siteSigma));
         int minimumCohorts = Math.min(shape.drawn() ? 1 : 2, shape.resolveCohortCount() / siteWeights.length);
         int[] cohortCounts = apportionTotal(shape.resolveCohortCount(), minimumCohorts, siteWeights);
-        return shape.drawn()
+        FleetLayout layout = shape.drawn()
                 ? drawSkewedCohorts(shape, cohortCounts, random)
                 : drawEvenCohorts(shape, cohortCounts, random);
+        return drawLabels(layout, shape.labels(), random);
+    }
+
+    /** Each value of a label goes to at least one site or cohort. */
+    private static FleetLayout drawLabels(FleetLayout layout, List<FleetLabel> labels, SplittableRandom random) {
+        List<List<String>> labelsByCohort = new ArrayList<>();
+        layout.getCohorts().forEach(cohort -> labelsByCohort.add(new ArrayList<>()));
+        for (FleetLabel label : labels) {
+            boolean perSite = label.per() == FleetLabel.Unit.SITE;
+            int unitCount = perSite ? layout.getSites().size() : labelsByCohort.size();
+            List<String> values = label.listLabels();
+            if (unitCount < values.size()) {
+                throw new ScenarioException("fleet.labels: '%s' has %d values, but the fleet has only %d %s"
+                        .formatted(label.name(), values.size(), unitCount, perSite ? "sites" : "cohorts"));
+            }
+            int[] counts = apportionTotal(
+                    unitCount,
+                    1,
+                    label.shares().values().stream()
+                            .mapToDouble(Double::doubleValue)
+                            .toArray());
+            List<String> valuesByRank = new ArrayList<>();
+            for (int index = 0; index < counts.length; index++) {
+                valuesByRank.addAll(Collections.nCopies(counts[index], values.get(index)));
+            }
+            int[] ranks = Sampling.drawPermutation(random, unitCount);
+            for (FleetLayout.Cohort cohort : layout.getCohorts()) {
+                labelsByCohort
+                        .get(cohort.index())
+                        .add(valuesByRank.get(ranks[perSite ? cohort.siteIndex() : cohort.index()]));
+            }
+        }
+        return layout.withLabels(labelsByCohort);
     }
 
     private static FleetLayout drawEvenCohorts(FleetShape shape, int[] cohortCounts, SplittableRandom random) {

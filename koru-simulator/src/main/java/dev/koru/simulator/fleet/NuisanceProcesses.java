@@ -163,9 +163,17 @@ final class NuisanceProcesses {
     private void startShocks(Nuisance.Shocks shocks, BitSet affectedRobots) {
         startEpisodes(shocks.perDay(), shocks.minDuration(), shocks.maxDuration(), seconds -> {
             double factor = Sampling.drawUniform(random, shocks.minFactor(), shocks.maxFactor());
-            state.applyModifier(
-                    Modifier.createNuisance(affectedRobots, metrics.toMask(shocks.metrics()), factor), seconds);
+            state.applyModifier(Modifier.createNuisance(affectedRobots, drawShockMask(shocks), factor), seconds);
         });
+    }
+
+    private long drawShockMask(Nuisance.Shocks shocks) {
+        long mask = metrics.toMask(shocks.metrics());
+        if (mask == 0 || shocks.singleMetricFraction() == 0 || random.nextDouble() >= shocks.singleMetricFraction()) {
+            return mask;
+        }
+        int[] candidates = BitSet.valueOf(new long[] {mask}).stream().toArray();
+        return 1L << candidates[random.nextInt(candidates.length)];
     }
 
     private void blockAisle(Cohort cohort, double durationSeconds) {

@@ -30,6 +30,7 @@ public final class SiteSimulation {
     private final RobotStates robots;
     private final SiteState state;
     private final NuisanceProcesses processes;
+    private final Interference interference;
     private final DenseMetrics denseMetrics;
     private final Nuisance.Bursts bursts;
     private final double burstProbability;
@@ -56,6 +57,7 @@ public final class SiteSimulation {
         robots = new RobotStates(model, site, timeline, random, listener);
         state = new SiteState(model, site, timeline, rates, robots, random);
         processes = new NuisanceProcesses(state);
+        interference = new Interference(state);
         denseMetrics = new DenseMetrics(model, site, denseRandom, processes::getShiftFactor);
         remainingHazard = random.nextExponential();
         if (model.hasNuisance()) {
@@ -245,8 +247,10 @@ public final class SiteSimulation {
         int cell = rates.drawCell(random);
         int robot = cell / rates.getMetricCount();
         if (robots.isActive(robot)) {
-            excessIncidentCount += rates.computeExcessShare(cell);
-            startIncident(robot, cell % rates.getMetricCount());
+            int metric = cell % rates.getMetricCount();
+            double excessShare = rates.computeExcessShare(cell);
+            excessIncidentCount += excessShare;
+            startIncident(interference.selectReporter(robot, metric, excessShare), metric);
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
@@ -33,7 +34,9 @@ public final class StageScript {
                     disturbance.addedPerHour(),
                     disturbance.onset().toSeconds(),
                     robots.cardinality(),
-                    disturbance.scope().name().toLowerCase(Locale.ROOT),
+                    disturbance.scope() == Disturbance.Scope.LABEL
+                            ? "label " + disturbance.name()
+                            : disturbance.scope().name().toLowerCase(Locale.ROOT),
                     firstCohort.index(),
                     firstCohort.getName());
         }
@@ -60,14 +63,14 @@ public final class StageScript {
         for (boolean isEffect : new boolean[] {true, false}) {
             for (Disturbance disturbance : isEffect ? scenario.effects() : scenario.scriptedNuisance()) {
                 if (disturbance.stage() == stageNumber) {
-                    entries.add(selector.createEntry(disturbance, isEffect, selector.selectMember(disturbance)));
+                    entries.add(selector.createEntry(disturbance, isEffect, selector.selectCohorts(disturbance)));
                 }
             }
         }
         Optional<DrawnEffect> drawnEffect = DrawnEffect.drawEffect(model);
         drawnEffect
                 .filter(effect -> effect.disturbance().stage() == stageNumber)
-                .ifPresent(effect -> entries.add(selector.createEntry(effect.disturbance(), true, effect.member())));
+                .ifPresent(effect -> entries.add(selector.createEntry(effect.disturbance(), true, effect.cohorts())));
         if (!scenario.effects().isEmpty()
                 || drawnEffect.isPresent()
                 || !scenario.nuisance().faultyRobots().inCanaryCohort()) {
@@ -86,7 +89,7 @@ public final class StageScript {
         return new StageScript(
                 model.getScenario().history().disturbances().stream()
                         .map(disturbance ->
-                                selector.createEntry(disturbance, false, selector.selectMember(disturbance)))
+                                selector.createEntry(disturbance, false, selector.selectCohorts(disturbance)))
                         .toList(),
                 -1);
     }
@@ -139,8 +142,14 @@ public final class StageScript {
     }
 
     private record Selector(FleetModel model, BitSet canaryCohorts, SplittableRandom random) {
+        List<Cohort> selectCohorts(Disturbance disturbance) {
+            return disturbance.scope() == Disturbance.Scope.LABEL
+                    ? model.getLayout().listLabeledCohorts(Objects.requireNonNull(disturbance.name()))
+                    : model.getLayout().listScope(disturbance.scope(), selectMember(disturbance));
+        }
+
         /** Returns one cohort of the disturbance's scope. */
-        Cohort selectMember(Disturbance disturbance) {
+        private Cohort selectMember(Disturbance disturbance) {
             Disturbance.Scope scope = disturbance.scope();
             Cohort drawnCohort = drawCohort(disturbance.drawnFrom(), scope == Disturbance.Scope.COHORT);
             if (disturbance.name() == null) {
@@ -172,13 +181,13 @@ public final class StageScript {
             return candidates.get(random.nextInt(candidates.size()));
         }
 
-        Entry createEntry(Disturbance disturbance, boolean isEffect, Cohort member) {
+        Entry createEntry(Disturbance disturbance, boolean isEffect, List<Cohort> cohorts) {
             BitSet sites = new BitSet();
             model.getLayout()
                     .getSites()
                     .forEach(site -> sites.set(site.index(), random.nextDouble() < disturbance.siteFraction()));
             BitSet robots = new BitSet();
-            model.getLayout().listScope(disturbance.scope(), member).stream()
+            cohorts.stream()
                     .filter(cohort -> sites.get(cohort.siteIndex()) && canOccur(disturbance, cohort))
                     .filter(cohort -> disturbance.scope() != Disturbance.Scope.FLEET
                             || disturbance.drawnFrom() == Disturbance.Population.CANARIES

@@ -18,13 +18,16 @@ final class VirtualAgents implements SiteListener {
     private static final int LEASE_SECONDS = 120;
     private static final int RETRY_DELAY_SECONDS = 10;
     private static final int MAX_FAILURE_COUNT = 2;
+    /** The fastest switch of a trial, relative to its drawn switch time. */
+    private static final double MIN_DRAWN_SWITCH_RATIO = 0.8;
 
     private final FleetLayout layout;
     private final SiteGroup sites;
     private final SecondScheduler scheduler;
     private final ReportDelivery delivery;
     private final Exposure exposure;
-    private final Evaluation.Field field;
+    private final long minSwitchSeconds;
+    private final long maxSwitchSeconds;
     private final SplittableRandom random;
     private final BitSet switchingRobots = new BitSet();
     private final byte[] failureCounts;
@@ -38,7 +41,16 @@ final class VirtualAgents implements SiteListener {
         this.scheduler = scheduler;
         this.delivery = delivery;
         this.exposure = exposure;
-        field = model.getScenario().evaluation().field();
+        Evaluation.Field field = model.getScenario().evaluation().field();
+        long minSeconds = field.minSwitchTime().toSeconds();
+        long maxSeconds = field.maxSwitchTime().toSeconds();
+        if (field.drawnSwitchTime()) {
+            maxSeconds =
+                    Sampling.createRandom(model.getRunSeed(), "switch time", 0).nextLong(minSeconds, maxSeconds + 1);
+            minSeconds = Math.max(minSeconds, Math.round(MIN_DRAWN_SWITCH_RATIO * (double) maxSeconds));
+        }
+        minSwitchSeconds = minSeconds;
+        maxSwitchSeconds = maxSeconds;
         random = Sampling.createRandom(model.getRunSeed(), "switches", 0);
         failureCounts = new byte[layout.getRobotCount()];
         disconnectSeconds = new int[layout.getRobotCount()];
@@ -141,8 +153,7 @@ final class VirtualAgents implements SiteListener {
     private void startSwitch(int robot) {
         if (needsSwitch(robot) && !switchingRobots.get(robot)) {
             switchingRobots.set(robot);
-            long seconds = random.nextLong(
-                    field.minSwitchTime().toSeconds(), field.maxSwitchTime().toSeconds() + 1);
+            long seconds = random.nextLong(minSwitchSeconds, maxSwitchSeconds + 1);
             scheduler.scheduleAction((int) seconds, () -> finishSwitch(robot));
         }
     }

@@ -126,7 +126,11 @@ record RunSetup(
 
     static InventoryRow createInventoryRow(FleetLayout layout, int robotIndex, FleetLayout.Cohort cohort) {
         return new InventoryRow(
-                layout.getRobotName(robotIndex), cohort.siteName(), cohort.hardwareRevision(), cohort.task());
+                layout.getRobotName(robotIndex),
+                cohort.siteName(),
+                cohort.hardwareRevision(),
+                cohort.task(),
+                layout.getLabels(cohort));
     }
 
     /** Robots start with this model, so its size does not matter. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param addedPerHour incidents per working robot-hour that are added after {@code factor} is applied
  * @param ramp the time over which the change grows to its full size
  * @param timeFraction the share of time for which an affected robot does not work
- * @param name the site, hardware revision, task or cohort of the scope, or null to draw one from {@code drawnFrom}
+ * @param name the site, hardware revision, task, cohort or label of the scope, or null to draw one from {@code drawnFrom}
  * @param siteFraction the probability that a site of the scope is affected
  * @param robotFraction the probability that a robot of the scope at such a site is affected
  * @param maxRobots the maximum number of affected robots, or null for no limit
@@ -59,6 +59,7 @@ public record Disturbance(
         Checks.requireRange("stage", stage, 1, 100);
         Checks.require(maxRobots == null || maxRobots > 0, "max_robots must be positive");
         Checks.require(name == null || scope != Scope.FLEET, "name requires a scope other than fleet");
+        Checks.require(name != null || scope != Scope.LABEL, "scope label requires a name, such as climate=cold");
         Checks.require(drawnFrom == Population.CANARIES || name == null, "drawn_from has no effect with a name");
         if (duration != null) {
             Checks.requirePositive("duration", duration);
@@ -68,12 +69,18 @@ public record Disturbance(
                 "max_model_age must exceed min_model_age");
     }
 
-    /** Creates a lasting change of one metric's rate on all robots of an unnamed scope. */
+    /** Creates a lasting change of the rates of {@code metrics} on all robots of a scope. */
     public static Disturbance createRateChange(
-            String metric, double factor, double addedPerHour, Scope scope, int stage, Duration onset) {
+            List<String> metrics,
+            double factor,
+            double addedPerHour,
+            Scope scope,
+            @Nullable String name,
+            int stage,
+            Duration onset) {
         return new Disturbance(
                 Kind.RATE,
-                List.of(metric),
+                metrics,
                 factor,
                 addedPerHour,
                 Duration.ZERO,
@@ -81,7 +88,7 @@ public record Disturbance(
                 1,
                 1,
                 scope,
-                null,
+                name,
                 Population.CANARIES,
                 1,
                 1,
@@ -140,7 +147,9 @@ public record Disturbance(
         HARDWARE_REVISION,
         TASK,
         /** One cohort. Without a name, a cohort of 8 to 15 robots if there is one. */
-        COHORT
+        COHORT,
+        /** The cohorts with one value of a label of {@code fleet.labels}. */
+        LABEL
     }
 
     /** The cohorts, at the start of the stage, of which one determines an unnamed scope. */

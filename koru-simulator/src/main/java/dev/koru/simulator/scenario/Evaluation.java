@@ -1,5 +1,8 @@
 package dev.koru.simulator.scenario;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.koru.simulator.scenario.Disturbance.Scope;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,17 +56,48 @@ public record Evaluation(
         IMPORTED
     }
 
-    /** The range of the log-uniform rate ratio of a drawn effect. */
-    public record DrawnHarm(double minFactor, double maxFactor) {
+    /**
+     * The distribution of a drawn effect, whose rate ratio is log-uniform.
+     *
+     * @param minMetrics the minimum number of harmed metrics, or null for 1
+     * @param maxMetrics the maximum number of harmed metrics, or null for {@code minMetrics}
+     * @param scopes the equally likely kinds of scope, or empty for all except labels
+     */
+    public record DrawnHarm(
+            double minFactor,
+            double maxFactor,
+            @Nullable Integer minMetrics,
+            @Nullable Integer maxMetrics,
+            List<Scope> scopes) {
+        private static final List<Scope> DEFAULT_SCOPES =
+                List.of(Scope.FLEET, Scope.SITE, Scope.HARDWARE_REVISION, Scope.TASK, Scope.COHORT);
+
         public DrawnHarm {
+            int minMetricCount = requireNonNullElse(minMetrics, 1);
+            Checks.requireRange("min_metrics", minMetricCount, 1, Long.SIZE);
+            Checks.requireRange(
+                    "max_metrics", requireNonNullElse(maxMetrics, minMetricCount), minMetricCount, Long.SIZE);
             Checks.requireRange("min_factor", minFactor, 1.01, 1_000);
             Checks.requireRange("max_factor", maxFactor, minFactor, 1_000);
+        }
+
+        public int resolveMinMetricCount() {
+            return requireNonNullElse(minMetrics, 1);
+        }
+
+        public int resolveMaxMetricCount() {
+            return requireNonNullElse(maxMetrics, resolveMinMetricCount());
+        }
+
+        public List<Scope> resolveScopes() {
+            return scopes.isEmpty() ? DEFAULT_SCOPES : scopes;
         }
     }
 
     /**
      * Delays between the gate and the robots. They are rounded down to whole seconds.
      *
+     * @param drawnSwitchTime whether each trial draws one load time for its models, instead of one for each switch
      * @param neverSwitchingFraction the share of robots that ignore every switch
      * @param maxReportDelay each robot's reports are late by a constant time up to this value
      * @param switchCongestion the mean time for which a site's reports stall when all its robots switch
@@ -72,6 +106,7 @@ public record Evaluation(
     public record Field(
             Duration minSwitchTime,
             Duration maxSwitchTime,
+            boolean drawnSwitchTime,
             double neverSwitchingFraction,
             Duration maxReportDelay,
             Duration switchCongestion,

@@ -21,7 +21,8 @@ public record FleetShape(
         List<String> tasks,
         double siteSizeSigma,
         double cohortSizeSigma,
-        boolean drawn) {
+        boolean drawn,
+        List<FleetLabel> labels) {
 
     public FleetShape {
         Checks.requireRange("robots", robots, 1, 2_000_000);
@@ -33,6 +34,9 @@ public record FleetShape(
         }
         requireDistinctNames("hardware_revisions", hardwareRevisions);
         requireDistinctNames("tasks", tasks);
+        Checks.require(
+                labels.stream().map(FleetLabel::name).distinct().count() == labels.size(),
+                "labels must have distinct names");
         Checks.requireRange("site_size_sigma", siteSizeSigma, 0, 3);
         Checks.requireRange("cohort_size_sigma", cohortSizeSigma, 0, 3);
     }
@@ -51,7 +55,12 @@ public record FleetShape(
         return Math.max(1, Math.min(400, (int) Math.round(resolveCohortCount() * 310.0 / 2_500)));
     }
 
-    private static void requireDistinctNames(String key, List<String> names) {
+    /** Returns {@code NAME=VALUE} for each value of each label. */
+    public List<String> listLabels() {
+        return labels.stream().flatMap(label -> label.listLabels().stream()).toList();
+    }
+
+    static void requireDistinctNames(String key, List<String> names) {
         Checks.require(
                 !names.isEmpty() && new HashSet<>(names).size() == names.size(),
                 key + " must be a non-empty list of distinct names");

@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param enabled false for homogeneous Poisson incidents on robots that always work and are always connected
  * @param stageDuration the nominal stage length, within which once-per-stage nuisance is scheduled
+ * @param interference the share of an effect's incidents that a random other robot of the site reports
  */
 public record Nuisance(
         boolean enabled,
@@ -26,10 +27,12 @@ public record Nuisance(
         SiteOutages siteOutages,
         LastingChanges lastingChanges,
         Schedules schedules,
-        Demand demand) {
+        Demand demand,
+        double interference) {
 
     public Nuisance {
         Checks.require(stageDuration.toSeconds() >= 1, "stage_duration must be at least 1s");
+        Checks.requireRange("interference", interference, 0, 1);
     }
 
     /** Permanent lognormal rate differences, per metric. */
@@ -58,15 +61,21 @@ public record Nuisance(
         }
     }
 
-    /** Temporary increases of {@code metrics} at a site or cohort; {@code perDay} is per site or per cohort. */
+    /**
+     * Temporary increases of {@code metrics} at a site or cohort; {@code perDay} is per site or per cohort.
+     *
+     * @param singleMetricFraction the share of the shocks that raise only one random element of {@code metrics}
+     */
     public record Shocks(
             List<String> metrics,
             double perDay,
             double minFactor,
             double maxFactor,
             Duration minDuration,
-            Duration maxDuration) {
+            Duration maxDuration,
+            double singleMetricFraction) {
         public Shocks {
+            Checks.requireRange("single_metric_fraction", singleMetricFraction, 0, 1);
             metrics = MetricTable.normalizeNames(metrics);
             Checks.requireRange("per_day", perDay, 0, 100);
             requireFactors(minFactor, maxFactor);

@@ -92,6 +92,18 @@ final class ScenarioValidator {
             Stream.of("evaluation.watch_duration", "evaluation.escape_timeout")
                     .forEach(key -> requireDefault(key, "with evaluation.last_stage " + evaluation.lastStage()));
         }
+        Evaluation.DrawnHarm drawnHarm = evaluation.drawnHarm();
+        if (drawnHarm != null) {
+            Checks.requireRange(
+                    "evaluation.drawn_harm.max_metrics",
+                    drawnHarm.resolveMaxMetricCount(),
+                    1,
+                    metrics.getEventMetricCount());
+            Checks.require(
+                    !drawnHarm.resolveScopes().contains(Disturbance.Scope.LABEL)
+                            || !scenario.fleet().labels().isEmpty(),
+                    "evaluation.drawn_harm.scopes has label, but fleet.labels is empty");
+        }
         for (Disturbance disturbance : scenario.history().disturbances()) {
             Checks.require(
                     disturbance.onset().compareTo(scenario.history().duration()) < 0,
@@ -111,6 +123,11 @@ final class ScenarioValidator {
             Checks.require(
                     kind != Kind.LOAD_FAILURE || listKey.equals("effects"),
                     path + ": kind load_failure is valid only in effects");
+            Checks.require(
+                    disturbance.scope() != Disturbance.Scope.LABEL
+                            || scenario.fleet().listLabels().contains(disturbance.name()),
+                    "%s.name must be one of the labels %s, but is '%s'"
+                            .formatted(path, scenario.fleet().listLabels(), disturbance.name()));
             if (kind == Kind.EXCLUSION) {
                 Checks.require(
                         listKey.equals("scripted_nuisance"),

@@ -11,6 +11,8 @@ fleet:
   site_size_sigma: 0
   cohort_size_sigma: 0
   drawn: false
+  labels:
+    - {name: null, per: site, shares: {}}
 
 rates:
   per_robot_hour: 1
@@ -28,9 +30,9 @@ nuisance:
   drift: {cohort_sigma: 0.10, hardware_sigma: 0.05, task_sigma: 0.05}
   shifts: {factors: [1.4, 1.0, 0.6], duration: 8h}
   site_shocks: {metrics: [all],
-    per_day: 3, min_factor: 3, max_factor: 5, min_duration: 2m, max_duration: 15m}
+    per_day: 3, min_factor: 3, max_factor: 5, min_duration: 2m, max_duration: 15m, single_metric_fraction: 0}
   cohort_shocks: {metrics: [all],
-    per_day: 0, min_factor: 3, max_factor: 5, min_duration: 2m, max_duration: 15m}
+    per_day: 0, min_factor: 3, max_factor: 5, min_duration: 2m, max_duration: 15m, single_metric_fraction: 0}
   faulty_robots: {metrics: [all],
     fraction: 0.002, min_factor: 20, max_factor: 50, in_canary_cohort: true}
   bursts: {probability: 0.2, mean_repeats: 4, min_gap: 1s, max_gap: 10s}
@@ -43,6 +45,7 @@ nuisance:
   lasting_changes: {per_week: 0}
   schedules: {fraction: 0, shutdown: false}
   demand: {scale: 1}
+  interference: 0
 
 history:
   duration: 7d
@@ -82,5 +85,5 @@ evaluation:
   history_source: monitored
   trace: null
   drawn_harm: null
-  field: {min_switch_time: 1s, max_switch_time: 1s, never_switching_fraction: 0, max_report_delay: 0s,
-    switch_congestion: 0s, fleet_stall: 0s}
+  field: {min_switch_time: 1s, max_switch_time: 1s, drawn_switch_time: false, never_switching_fraction: 0,
+    max_report_delay: 0s, switch_congestion: 0s, fleet_stall: 0s}

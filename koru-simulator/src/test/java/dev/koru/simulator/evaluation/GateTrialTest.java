@@ -128,6 +128,8 @@ class GateTrialTest {
         assertThat(summary.exposureCutP50Seconds()).isPositive().isLessThanOrEqualTo(summary.revertP50Seconds());
         assertThat(summary.revertP50Seconds()).isBetween(summary.detectionP50Seconds(), 600.0);
         assertThat(summary.excessIncidentsP50()).isPositive();
+        assertThat(summary.excessIncidentsP90()).isGreaterThanOrEqualTo(summary.excessIncidentsP50());
+        assertThat(summary.excessIncidentsMean()).isPositive();
     }
 
     @Test

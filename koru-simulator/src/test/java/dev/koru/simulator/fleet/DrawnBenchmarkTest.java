@@ -13,7 +13,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,11 +61,63 @@ class DrawnBenchmarkTest {
                         .disturbance())
                 .toList();
 
-        assertThat(effects).extracting(Disturbance::scope).contains(Disturbance.Scope.values());
+        assertThat(effects)
+                .extracting(Disturbance::scope)
+                .containsAll(EnumSet.complementOf(EnumSet.of(Disturbance.Scope.LABEL)));
         assertThat(effects).extracting(Disturbance::stage).containsOnly(1, 2, 3, 4);
         assertThat(effects)
                 .allMatch(effect -> effect.addedPerHour() > 0 || (effect.factor() >= 3 && effect.factor() <= 10))
                 .anyMatch(effect -> effect.onset().toHours() > 1);
+    }
+
+    @Test
+    void drawsSeveralMetricsWithoutChangingTheScopeOrOnset() {
+        String yaml = "{fleet: {robots: 500}, evaluation: {drawn_harm: {min_factor: 3, max_factor: 10%s}}}";
+        FleetModel single = createModel(yaml.formatted(""), 1);
+        FleetModel several = createModel(yaml.formatted(", min_metrics: 2, max_metrics: 4"), 1);
+        Set<Integer> metricCounts = new HashSet<>();
+
+        for (int trial = 0; trial < 50; trial++) {
+            DrawnEffect expected =
+                    DrawnEffect.drawEffect(single.deriveTrial(trial)).orElseThrow();
+            DrawnEffect actual =
+                    DrawnEffect.drawEffect(several.deriveTrial(trial)).orElseThrow();
+            assertThat(actual.cohorts()).isEqualTo(expected.cohorts());
+            assertThat(actual.disturbance().onset())
+                    .isEqualTo(expected.disturbance().onset());
+            assertThat(actual.disturbance().metrics())
+                    .doesNotHaveDuplicates()
+                    .containsAll(expected.disturbance().metrics());
+            metricCounts.add(actual.disturbance().metrics().size());
+        }
+
+        assertThat(metricCounts).containsOnly(2, 3, 4);
+    }
+
+    @Test
+    void harmsExactlyTheCohortsWithALabel() {
+        FleetModel model = createModel("""
+                fleet: {robots: 2000, sites: 20, labels: [{name: climate, shares: {ambient: 5, cold: 1}}]}
+                effects: [{factor: 3, scope: label, name: climate=cold}]
+                """, 1);
+        FleetLayout layout = model.getLayout();
+
+        BitSet harmedRobots =
+                model.createStageScript(1, BitSet.valueOf(new long[] {1})).getHarmedRobots();
+
+        assertThat(harmedRobots.stream()
+                        .map(robot -> layout.getCohortOfRobot(robot).siteIndex())
+                        .distinct())
+                .hasSize(4);
+        assertThat(IntStream.range(0, 2_000))
+                .allMatch(robot -> harmedRobots.get(robot)
+                        == layout.getLabels(layout.getCohortOfRobot(robot)).equals(List.of("climate=cold")));
+        assertThat(layout.getCohorts())
+                .isEqualTo(createModel("fleet: {robots: 2000, sites: 20}", 1)
+                        .getLayout()
+                        .getCohorts());
+        assertThatThrownBy(() -> createModel("effects: [{factor: 3, scope: label, name: climate=cold}]", 1))
+                .hasMessageContaining("effects[0].name must be one of the labels []");
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.koru.simulator.scenario.ScenarioLoader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -170,6 +171,21 @@ class ReportFeedTest {
                 + "effects: [{factor: 2}], evaluation: {field: {min_switch_time: 30s, max_switch_time: 30s}}");
 
         assertThat(fleet.runUntil(60).feed.getExposure().getHarmOnsetSeconds()).isEqualTo(30);
+    }
+
+    @Test
+    void keepsADrawnSwitchTimeForTheWholeTrial() {
+        RecordedFleet fleet =
+                new RecordedFleet(TWO_COHORTS + "evaluation: {field: {max_switch_time: 90s, drawn_switch_time: true}}");
+
+        IntSummaryStatistics switchSeconds = fleet.runUntil(100).states.stream()
+                .filter(state -> state.endsWith(" candidate"))
+                .mapToInt(state -> Integer.parseInt(state.substring(0, state.indexOf(' '))))
+                .summaryStatistics();
+
+        assertThat(switchSeconds.getCount()).isEqualTo(fleet.getRobotCount(0));
+        assertThat(switchSeconds.getMax()).isBetween(5, 91);
+        assertThat(switchSeconds.getMin()).isCloseTo(switchSeconds.getMax(), withinPercentage(25));
     }
 
     @Test

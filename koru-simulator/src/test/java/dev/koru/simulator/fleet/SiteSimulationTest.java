@@ -8,7 +8,10 @@ import dev.koru.simulator.scenario.ScenarioLoader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -99,6 +102,47 @@ class SiteSimulationTest {
                         .count())
                 .isCloseTo(5_000, withinPercentage(6));
         assertThat(site.findEvents("STUCK").size()).isCloseTo(10_000, withinPercentage(4));
+    }
+
+    @Test
+    void movesOnlyAShareOfTheEffectsIncidentsToOtherRobots() {
+        RecordedSite site =
+                new RecordedSite("nuisance: {enabled: false, interference: 0.5}\neffects: [{factor: 201}]", 1);
+
+        site.simulation.advanceTo(100 * HOUR_MILLIS);
+
+        List<Event> takeovers = site.findEvents("TAKEOVER");
+        int ownCount = (int)
+                takeovers.stream().filter(event -> event.robotIndex() == 0).count();
+        assertThat(ownCount).isCloseTo(100 + 10_000, withinPercentage(4));
+        assertThat(takeovers.size() - ownCount).isCloseTo(19_900 + 10_000, withinPercentage(3));
+        assertThat(site.simulation.getExcessIncidentCount()).isCloseTo(20_000, withinPercentage(3));
+    }
+
+    @Test
+    void raisesOneMetricInASingleMetricShock() {
+        RecordedSite site = new RecordedSite("""
+                nuisance:
+                  site_shocks: {per_day: 1, min_factor: 100, max_factor: 100, single_metric_fraction: 1}
+                  faulty_robots: {fraction: 0, in_canary_cohort: false}
+                """, 0);
+
+        site.simulation.advanceTo(480 * HOUR_MILLIS);
+
+        Map<Long, List<String>> raisedMetricsByMinute = new HashMap<>();
+        for (String name : List.of("TAKEOVER", "STUCK", "SAFETY_STOP", "PICK_FAILURE")) {
+            site.findEvents(name).stream()
+                    .collect(Collectors.groupingBy(event -> event.timeMillis() / 60_000, Collectors.counting()))
+                    .forEach((minute, count) -> {
+                        if (count > 100) {
+                            raisedMetricsByMinute
+                                    .computeIfAbsent(minute, key -> new ArrayList<>())
+                                    .add(name);
+                        }
+                    });
+        }
+        assertThat(raisedMetricsByMinute.values()).hasSizeGreaterThan(50).allMatch(names -> names.size() == 1);
+        assertThat(raisedMetricsByMinute.values().stream().distinct()).hasSizeGreaterThan(2);
     }
 
     @Test

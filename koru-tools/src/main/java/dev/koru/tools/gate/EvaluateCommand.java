@@ -101,7 +101,7 @@ final class EvaluateCommand implements Callable<Integer> {
                   Onset to alarm: median %s, p95 %s
                   Onset to halved exposure: median %s
                   Onset to the last revert: median %s, p95 %s
-                  Excess incidents: median %s
+                  Excess incidents: median %s, p90 %s, mean %s
                   Start to 100%%:  median %s, p95 %s
                   Median time to pass each stage: %s
                   Per trial: %.1f switches per robot, %.1f pages, %.3f%% of robots left on the old model
@@ -123,6 +123,8 @@ final class EvaluateCommand implements Callable<Integer> {
                 formatSeconds(summary.revertP50Seconds()),
                 formatSeconds(summary.revertP95Seconds()),
                 formatNumber("%.0f", summary.excessIncidentsP50(), 1),
+                formatNumber("%.0f", summary.excessIncidentsP90(), 1),
+                formatNumber("%.0f", summary.excessIncidentsMean(), 1),
                 formatSeconds(summary.promotionP50Seconds()),
                 formatSeconds(summary.promotionP95Seconds()),
                 summary.stagePassP50Seconds().stream()
