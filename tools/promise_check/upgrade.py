@@ -20,7 +20,7 @@ from harness import PromiseCheck, run_check
 from robot import Robot
 from timing import get_time, require_condition
 
-EXPECTED_FEATURE_LEVEL = 6
+EXPECTED_FEATURE_LEVEL = 7
 MIXED_RELEASE_SECONDS = 10
 # Several of the periods in which the leader compares the levels of the nodes.
 LEVEL_CHECK_SECONDS = 3

@@ -4,7 +4,7 @@ import dev.koru.protocol.wire.ClusterSettings;
 
 /**
  * A feature level selects the stored formats, the wire formats and the rules by which log entries are applied. A cluster
- * commits its level, and raises it once every node supports the next one.
+ * commits its level, and raises it once every node supports the next one. Each check is named after its feature.
  */
 public final class FeatureLevels {
     /** The level of the first release. Its data is readable, but its nodes are refused. */
@@ -25,13 +25,21 @@ public final class FeatureLevels {
     /** Until this level is committed, nodes of levels 2 to 5 may run, so its fields and log rules must stay unused. */
     public static final int SIXTH = 6;
 
+    /** Until this level is committed, nodes of level 6 may run, so its fields and log rules must stay unused. */
+    public static final int SEVENTH = 7;
+
     /** The highest level that this release can apply. */
-    public static final int MAX_SUPPORTED = SIXTH;
+    public static final int MAX_SUPPORTED = SEVENTH;
 
     private FeatureLevels() {}
 
     public static int getCommittedLevel(ClusterSettings settings) {
         return Math.max(FIRST, settings.getFeatureLevel());
+    }
+
+    /** Returns whether nodes have regions, by which replicas are placed. */
+    public static boolean supportsRegions(ClusterSettings settings) {
+        return getCommittedLevel(settings) >= SEVENTH;
     }
 
     public static boolean hasThirdLevel(ClusterSettings settings) {

@@ -57,7 +57,9 @@ import org.junit.jupiter.params.provider.ValueSource;
             "d3df412f-logs",
             "d3df412f-snapshots",
             "8cbf5586-logs",
-            "8cbf5586-snapshots"
+            "8cbf5586-snapshots",
+            "9eedafde-logs",
+            "9eedafde-snapshots"
         })
 class ReleaseDataTest {
     private static final String SERVER = "127.0.0.2";
