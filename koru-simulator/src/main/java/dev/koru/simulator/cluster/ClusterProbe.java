@@ -38,6 +38,8 @@ public final class ClusterProbe {
     private final RunClock clock;
     private final NodeContext context;
     private final Map<Integer, PartitionClient> partitionClients = new ConcurrentHashMap<>();
+    private final ElectionCounter controllerElections = new ElectionCounter();
+    private final ElectionCounter partitionElections = new ElectionCounter();
     private volatile String leaderName = "";
     private volatile List<PartitionStatus> partitions = List.of();
     private volatile String lastProblem = "";
@@ -56,9 +58,15 @@ public final class ClusterProbe {
         try {
             ClusterStatus status = client.cluster().getClusterStatus();
             leaderName = requireNonNullElse(status.leader(), leaderName);
-            partitions = listPartitionClients().stream().map(this::queryPartition).toList().stream()
-                    .map(CompletableFuture::join)
-                    .toList();
+            controllerElections.observeTerm(0, status.stamp().epoch());
+            List<PartitionClient> clients = listPartitionClients();
+            partitions =
+                    IntStream.range(0, clients.size())
+                            .mapToObj(id -> queryPartition(id, clients.get(id)))
+                            .toList()
+                            .stream()
+                            .map(CompletableFuture::join)
+                            .toList();
             if (!status.majorityAvailable() || !status.nodes().stream().allMatch(ClusterProbe::isHealthy)) {
                 recordProblem(status.toString());
             } else if (!partitions.stream().allMatch(PartitionStatus::getFullyReplicated)) {
@@ -74,6 +82,20 @@ public final class ClusterProbe {
     /** Returns the last known controller leader. */
     public String getLeaderName() {
         return leaderName;
+    }
+
+    /** Returns the controllers' elections since the first poll. */
+    public long getControllerElectionCount() {
+        return controllerElections.getCount();
+    }
+
+    /** Returns the elections of all partitions since the first poll. */
+    public long getPartitionElectionCount() {
+        return partitionElections.getCount();
+    }
+
+    public long getElectionCount() {
+        return getControllerElectionCount() + getPartitionElectionCount();
     }
 
     public boolean isPartitionLeader(String nodeName) {
@@ -108,16 +130,21 @@ public final class ClusterProbe {
         if (!clock.waitUntil(
                 () -> lastHealthyMillis > Math.max(startMillis + STABLE_HEALTH_MILLIS, lastProblemMillis),
                 RECOVERY_TIMEOUT)) {
-            throw new IllegalStateException(
+            throw new WaitTimeoutException(
                     "the cluster did not recover within " + RECOVERY_TIMEOUT.toSeconds() + " s: " + lastProblem);
         }
     }
 
-    private CompletableFuture<PartitionStatus> queryPartition(PartitionClient partition) {
+    private CompletableFuture<PartitionStatus> queryPartition(int partitionId, PartitionClient partition) {
         return sendQuery(
                         partition,
                         IngestRequest.newBuilder().setPartitionStatusQuery(PartitionStatusQuery.getDefaultInstance()))
-                .thenApply(IngestResponse::getPartitionStatus);
+                .thenApply(response -> {
+                    PartitionStatus status = response.getPartitionStatus();
+                    status.getReplicasList()
+                            .forEach(replica -> partitionElections.observeTerm(partitionId, replica.getLastTerm()));
+                    return status;
+                });
     }
 
     private CompletableFuture<IngestResponse> sendQuery(PartitionClient partition, IngestRequest.Builder request) {

@@ -10,6 +10,7 @@ import dev.koru.simulator.wire.ReceivedDirective;
 import dev.koru.simulator.wire.ReceivedGrant;
 import dev.koru.simulator.wire.RobotEvent;
 import dev.koru.simulator.wire.RobotHistory;
+import java.time.Instant;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -38,6 +39,9 @@ public final class DecisionLog {
 
     /** The earliest time at which a robot had a revert order, by model id. */
     private final Map<Long, Long> firstOrderMillis = new ConcurrentHashMap<>();
+
+    /** The earliest wall time of an issuer of such an order, by model id. */
+    private final Map<Long, Long> firstIssueEpochMillis = new ConcurrentHashMap<>();
 
     /** The directives that robots received, by cohort id and stamp. */
     private final Map<Integer, NavigableMap<Stamp, ReceivedDirective>> directives = new ConcurrentHashMap<>();
@@ -74,6 +78,12 @@ public final class DecisionLog {
             });
             if (event.hasOrder()) {
                 keepMinimum(firstOrderMillis, event.getOrder().getModelId(), event.getTimeMillis());
+            }
+            if (event.getOrder().getIssueEpochMillis() > 0) {
+                keepMinimum(
+                        firstIssueEpochMillis,
+                        event.getOrder().getModelId(),
+                        event.getOrder().getIssueEpochMillis());
             }
         }
     }
@@ -117,6 +127,11 @@ public final class DecisionLog {
     /** Returns when a robot first had a revert order for the model, or {@link Activation#NEVER}. */
     public long getFirstOrderMillis(long modelId) {
         return firstOrderMillis.getOrDefault(modelId, Activation.NEVER);
+    }
+
+    /** Returns when the first revert order for the model that reached a robot was issued. */
+    public Optional<Instant> findFirstOrderTime(long modelId) {
+        return Optional.ofNullable(firstIssueEpochMillis.get(modelId)).map(Instant::ofEpochMilli);
     }
 
     CohortAssignment getAssignment(int cohortId, Stamp stamp) {

@@ -4,6 +4,7 @@ import dev.koru.api.report.ReportTotals;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
 import dev.koru.simulator.wire.RobotHistory;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param endMillis when the robots' histories ended
  */
 public record History(
-        List<RobotHistory> robots,
+        Collection<RobotHistory> robots,
         List<OperatorCall> operatorCalls,
         List<LogRead> logReads,
         List<ProgressRead> progressReads,

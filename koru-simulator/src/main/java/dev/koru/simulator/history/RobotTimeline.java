@@ -21,6 +21,9 @@ public final class RobotTimeline {
     /** No robot can use an older grant, even with a clock that is 1% slow. */
     private static final long MAX_GRANT_AGE_MILLIS = Bounds.DEFAULT_GRANT_TTL_MILLIS * 102 / 100;
 
+    /** A robot counts as unreachable for this long after its link has returned or its agent has restarted. */
+    private static final long RECONNECT_MILLIS = 5_000;
+
     private final RobotHistory history;
     private final List<Activation> activations = new ArrayList<>();
     private final List<Interval> offlineIntervals = new ArrayList<>();
@@ -56,8 +59,14 @@ public final class RobotTimeline {
     }
 
     /** Returns the periods in which the link was down or the agent was not running, in time order. */
-    public List<Interval> getOfflineIntervals() {
+    List<Interval> getOfflineIntervals() {
         return offlineIntervals;
+    }
+
+    public boolean isReachable(long fromMillis, long toMillis) {
+        return offlineIntervals.stream()
+                .noneMatch(offline ->
+                        offline.startMillis() <= toMillis && offline.endMillis() + RECONNECT_MILLIS >= fromMillis);
     }
 
     /** Returns when the agent first died from {@code fromMillis} on, or {@link Activation#NEVER}. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.koru.api.ApiException;
+import dev.koru.api.json.Json;
 import dev.koru.cluster.RolloutSuspender;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.simulator.cluster.RunClock;
@@ -102,14 +103,17 @@ final class ActionScript {
         }
         clock.sleepUntil(triggerMillis.getAsLong() + action.delay().toMillis());
         records.add(new ActionRecord(action, clock.getMillis()));
-        Undo undo = applyAction(action, random);
-        progress.started().complete(getNow());
-        if (action.duration() != null) {
-            Thread.sleep(action.duration().toMillis());
-        } else if (action.kind().isLasting()) {
-            ended.join();
-        }
-        undo.run();
+        context.errors().tryTask(rollout + ": action " + Json.formatEnum(action.kind()), () -> {
+            Undo undo = applyAction(action, random);
+            progress.started().complete(getNow());
+            if (action.duration() != null) {
+                Thread.sleep(action.duration().toMillis());
+            } else if (action.kind().isLasting()) {
+                ended.join();
+            }
+            undo.run();
+        });
+        progress.started().complete(OptionalLong.empty());
         progress.undone().complete(getNow());
     }
 

@@ -6,6 +6,7 @@ import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
 import dev.koru.api.json.Json;
 import dev.koru.simulator.cluster.RunClock;
+import dev.koru.simulator.cluster.WaitTimeoutException;
 import dev.koru.simulator.fault.Undo;
 import dev.koru.simulator.fleet.FleetLayout;
 import dev.koru.simulator.scenario.Action;
@@ -101,7 +102,7 @@ record FleetActions(RunContext context, LoadFigures figures) {
         sendEvent(robots, FleetEvent.newBuilder().setOutage(false));
         Thread.sleep(STATUS_DELAY.toMillis());
         if (!context.waitUntilDrained()) {
-            throw new IllegalStateException("the replay of the backlog has stalled");
+            throw new WaitTimeoutException("the replay of the backlog has stalled");
         }
         figures.replayDrainMillis.add(clock.getMillis() - startMillis);
         figures.replays.add(window.close());

@@ -7,8 +7,9 @@ import dev.koru.simulator.fault.LinkProxy;
 import dev.koru.simulator.fleet.FleetModel;
 import dev.koru.simulator.history.DecisionLog;
 import dev.koru.simulator.history.History;
+import dev.koru.simulator.measurement.DisruptionTracker;
 import dev.koru.simulator.measurement.LoadWindow;
-import dev.koru.simulator.measurement.RolloutMeasurer;
+import dev.koru.simulator.measurement.PhaseTable;
 import dev.koru.simulator.measurement.RolloutRecord;
 import dev.koru.simulator.measurement.RolloutResult;
 import dev.koru.simulator.scenario.Checks;
@@ -28,7 +29,9 @@ import java.util.function.Consumer;
 /** Runs one scenario and checks its history. Create, use and close it on one thread, once per JVM. */
 public final class LiveRunner implements Closeable {
     private static final Duration WORKER_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(5);
+    private static final Duration SAMPLE_PERIOD = Duration.ofMillis(100);
 
     private final RunOptions options;
     private final FleetModel model;
@@ -36,6 +39,8 @@ public final class LiveRunner implements Closeable {
     private final Workspace workspace;
     private final BackgroundTasks tasks = new BackgroundTasks();
     private final LinkProxy proxy = new LinkProxy();
+    /** Cleared before the robots stop reporting, which makes them stale. */
+    private volatile boolean tracking = true;
 
     /**
      * The result of a run.
@@ -94,45 +99,68 @@ public final class LiveRunner implements Closeable {
         List<RolloutRecord> rollouts = new ArrayList<>();
         Thread.sleep(settings.warmUp().toMillis());
         RunContext.OpenWindow window = context.openWindow();
-        for (int index = 0; index < settings.repeat() * settings.releases().size(); index++) {
-            Thread.sleep(index == 0 ? 0 : settings.warmUp().toMillis());
-            long startMillis = clock.getMillis();
-            RolloutRecord rollout = new RolloutRun(
-                            context,
-                            figures,
-                            settings.releases().get(index % settings.releases().size()),
-                            index + 1)
-                    .runRollout();
-            rollouts.add(rollout);
-            if (context.faults().getFaultCount() > 0) {
-                context.probe().waitUntilHealthy();
-            }
-            if (rollout.outcome() == LiveRun.Outcome.ROLLED_BACK) {
-                tasks.start(() -> printRevertTimes(context, rollout, startMillis));
-            }
+        DisruptionTracker disruptions = trackDisruptions(context);
+        int rolloutCount = settings.repeat() * settings.releases().size();
+        for (int number = 1; number <= rolloutCount; number++) {
+            RolloutRun run = new RolloutRun(
+                    context,
+                    figures,
+                    settings.releases().get((number - 1) % settings.releases().size()),
+                    number);
+            context.errors().tryTask(run.getName(), () -> runRollout(context, run, rollouts));
             if (clock.getMillis() + settings.warmUp().toMillis()
                     > settings.startDeadline().toMillis()) {
                 clock.printProgress("No further rollout starts, because of live.start_deadline");
                 break;
             }
-            if (context.operator()
-                    .getClient()
-                    .rollouts()
-                    .getRolloutStatus(rollout.name())
-                    .state()
-                    .isActive()) {
+            if (number == rolloutCount || run.isActive()) {
                 break; // A cohort cannot be a canary of two rollouts.
             }
+            Thread.sleep(settings.warmUp().toMillis());
         }
-        return new RunEvaluator(context, options, rollouts, figures, window.close(), connectMillis).evaluateRun();
+        LoadWindow.Figures overallLoad = window.close();
+        clock.waitUntil(() -> !disruptions.isDisrupted(), RECOVERY_TIMEOUT);
+        tracking = false;
+        return new RunEvaluator(
+                        context, options, rollouts, figures, overallLoad, disruptions.listDisruptions(), connectMillis)
+                .evaluateRun();
+    }
+
+    private void runRollout(RunContext context, RolloutRun run, List<RolloutRecord> rollouts)
+            throws IOException, InterruptedException {
+        long startMillis = clock.getMillis();
+        RolloutRecord rollout = run.runRollout();
+        rollouts.add(rollout);
+        if (context.faults().getFaultCount() > 0) {
+            context.probe().waitUntilHealthy();
+        }
+        if (rollout.outcome() == LiveRun.Outcome.ROLLED_BACK) {
+            tasks.start(() -> context.errors()
+                    .tryTask(rollout.name() + ": measuring", () -> printRevertTimes(context, rollout, startMillis)));
+        }
+    }
+
+    private DisruptionTracker trackDisruptions(RunContext context) {
+        DisruptionTracker tracker = new DisruptionTracker(
+                model.getLayout().getRobotCount(),
+                disruption -> clock.printProgress(
+                        "Disruption from " + disruption.startMs() + " ms: " + disruption.describe()));
+        tasks.startRepeating(SAMPLE_PERIOD, () -> {
+            if (tracking) {
+                tracker.addSample(
+                        clock.getMillis(),
+                        context.workers().sumCounters(),
+                        context.probe().getElectionCount());
+            }
+        });
+        return tracker;
     }
 
     /** Runs beside the next warm-up, so that a long run that is interrupted still has the figures of its earlier rollouts. */
     private void printRevertTimes(RunContext context, RolloutRecord rollout, long startMillis)
             throws InterruptedException {
         History history = context.collectHistory(startMillis, null);
-        RolloutResult result = RolloutMeasurer.measureRollouts(
-                        List.of(rollout), history, new DecisionLog(history), clock::toMillis)
+        RolloutResult result = context.measureRollouts(List.of(rollout), history, new DecisionLog(history))
                 .get(0);
         clock.printProgress(
                 "%s: %d robots reverted; onset_to_revert %s ms, evidence_to_revert %s ms, saved_to_revert %s ms"
@@ -142,6 +170,7 @@ public final class LiveRunner implements Closeable {
                                 Objects.toString(result.onsetToRevertMs(), "-"),
                                 Objects.toString(result.evidenceToRevertMs(), "-"),
                                 Objects.toString(result.savedToRevertMs(), "-")));
+        PhaseTable.formatLines(result).forEach(clock::printProgress);
     }
 
     private long connectRobots(RunContext context) throws InterruptedException {
@@ -164,11 +193,12 @@ public final class LiveRunner implements Closeable {
         LoadWindow.Figures load = window.close();
         FleetCounters counters = context.workers().sumCounters();
         clock.printProgress(
-                "  %d robots connected, %d stale, %d dials, %d on the candidate, %d reports/s, freshness p99 %s ms, server cores %s, generator lag %d ms"
+                "  %d robots connected, %d stale, %d dials, %d elections, %d on the candidate, %d reports/s, freshness p99 %s ms, server cores %s, generator lag %d ms"
                         .formatted(
                                 counters.getConnectedRobotCount(),
                                 counters.getStaleRobotCount(),
                                 counters.getDialCount(),
+                                context.probe().getElectionCount(),
                                 counters.getCandidateRobotCount(),
                                 load.acknowledgedReportsPerSecond(),
                                 Objects.toString(load.freshnessP99Millis(), "-"),

@@ -6,7 +6,9 @@ import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.simulator.cluster.RunClock;
+import dev.koru.simulator.cluster.WaitTimeoutException;
 import dev.koru.simulator.fleet.Sampling;
+import dev.koru.simulator.fleet.StageScript;
 import dev.koru.simulator.history.DecisionLog;
 import dev.koru.simulator.measurement.RolloutRecord;
 import dev.koru.simulator.scenario.Action;
@@ -41,7 +43,9 @@ final class RolloutRun {
     private final int number;
     private final String name;
     private final String modelName;
+    private final BitSet harmedRobots = new BitSet();
     private long modelId;
+    private volatile boolean stageFailed;
     /** Completes when no further action may start. */
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
@@ -56,6 +60,20 @@ final class RolloutRun {
         modelName = "model-" + number;
     }
 
+    String getName() {
+        return name;
+    }
+
+    /** Returns whether the rollout has started, and still has its canaries. */
+    boolean isActive() throws InterruptedException {
+        return !context.operator().listDecisions(name).isEmpty()
+                && context.errors()
+                        .retryRead(
+                                () -> context.operator().getClient().rollouts().getRolloutStatus(name))
+                        .state()
+                        .isActive();
+    }
+
     RolloutRecord runRollout() throws IOException, InterruptedException {
         startRollout();
         for (int stage = 1;
@@ -63,7 +81,11 @@ final class RolloutRun {
                 stage++) {
             int stageNumber = stage;
             getStageTime(Action.Trigger.STAGE_START, stage)
-                    .thenRun(() -> context.tasks().start(() -> runStage(stageNumber)));
+                    .thenRun(() -> context.tasks().start(() -> {
+                        if (!context.errors().tryTask(name + ": stage " + stageNumber, () -> runStage(stageNumber))) {
+                            stageFailed = true;
+                        }
+                    }));
         }
         ActionScript script = new ActionScript(context, figures, name, ended);
         CompletableFuture<Void> actions =
@@ -88,13 +110,20 @@ final class RolloutRun {
                 release,
                 getOutcome(),
                 context.events().getTime(name, Action.Trigger.HARM_ONSET).getNow(null),
+                copyHarmedRobots(),
                 context.events().getTime(name, Action.Trigger.EVIDENCE).getNow(null),
                 script.getSuspendMillis(),
                 script.listRecords());
     }
 
+    private BitSet copyHarmedRobots() {
+        synchronized (harmedRobots) {
+            return (BitSet) harmedRobots.clone();
+        }
+    }
+
     private boolean hasEnded(ActionScript script) {
-        if (getOutcome() == LiveRun.Outcome.ROLLED_BACK) {
+        if (stageFailed || getOutcome() == LiveRun.Outcome.ROLLED_BACK) {
             return true;
         }
         return Expectations.listMissingDecisions(
@@ -169,9 +198,11 @@ final class RolloutRun {
                                 .setImmediate(isImmediate(stage))
                                 .setScriptDeferred(scriptDeferred)));
         if (scripted && !scriptDeferred) {
-            context.model()
-                    .createStageScript(stage, cohorts)
-                    .getHarmOnset()
+            StageScript script = context.model().createStageScript(stage, cohorts);
+            synchronized (harmedRobots) {
+                harmedRobots.or(script.getHarmedRobots());
+            }
+            script.getHarmOnset()
                     .ifPresent(onset -> context.events()
                             .getTime(name, Action.Trigger.HARM_ONSET)
                             .complete(startMillis + (isImmediate(stage) ? 0 : onset.toMillis())));
@@ -184,7 +215,7 @@ final class RolloutRun {
         if (!clock.waitUntil(
                 () -> countCandidateRobots() > 0 || getOutcome() != LiveRun.Outcome.HELD || ended.isDone(),
                 ACTIVATION_TIMEOUT)) {
-            throw new IllegalStateException(
+            throw new WaitTimeoutException(
                     "no robot activated " + modelName + " within " + ACTIVATION_TIMEOUT.toSeconds() + " s");
         }
         for (long count = countCandidateRobots();

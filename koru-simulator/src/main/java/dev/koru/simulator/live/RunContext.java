@@ -7,16 +7,24 @@ import dev.koru.server.ClusterDirectory;
 import dev.koru.simulator.cluster.ClusterProbe;
 import dev.koru.simulator.cluster.RunClock;
 import dev.koru.simulator.cluster.ServerUsage;
+import dev.koru.simulator.cluster.WaitTimeoutException;
 import dev.koru.simulator.fault.NodeFaults;
 import dev.koru.simulator.fleet.FleetModel;
+import dev.koru.simulator.history.DecisionLog;
 import dev.koru.simulator.history.History;
 import dev.koru.simulator.history.Interval;
 import dev.koru.simulator.measurement.LoadWindow;
+import dev.koru.simulator.measurement.RobotLocator;
+import dev.koru.simulator.measurement.RolloutMeasurer;
+import dev.koru.simulator.measurement.RolloutRecord;
+import dev.koru.simulator.measurement.RolloutResult;
 import dev.koru.simulator.scenario.LiveRun;
+import dev.koru.simulator.wire.FleetCounters;
 import dev.koru.simulator.wire.RobotHistory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +34,7 @@ record RunContext(
         FleetModel model,
         RunClock clock,
         BackgroundTasks tasks,
+        RunErrors errors,
         Path workDirectory,
         ClusterDirectory clusterDirectory,
         Operator operator,
@@ -60,12 +69,12 @@ record RunContext(
     History collectHistory(long sinceMillis, @Nullable Map<String, ReportTotals.RobotTotals> storedTotals)
             throws InterruptedException {
         long endMillis = clock.getMillis();
-        List<RobotHistory> robots = workers.collectHistories(sinceMillis);
+        Collection<RobotHistory> robots = workers.collectHistories(sinceMillis);
         List<Interval> majorityLosses = faults.listMajorityLosses();
         return new History(
                 robots,
                 operator.listCalls(),
-                operator.completeLogReads(),
+                errors.retryRead(operator::completeLogReads),
                 operator.listProgressReads(),
                 Map.of(),
                 majorityLosses,
@@ -74,10 +83,19 @@ record RunContext(
                 endMillis);
     }
 
+    List<RolloutResult> measureRollouts(List<RolloutRecord> rollouts, History history, DecisionLog log) {
+        return RolloutMeasurer.measureRollouts(
+                rollouts,
+                history,
+                log,
+                new RobotLocator(model.getLayout(), workers.mapProcessNames()),
+                clock::toMillis);
+    }
+
     /** Waits until every robot whose link is up has its directive. */
     void waitUntilConnected() throws InterruptedException {
         if (!clock.waitUntil(() -> workers.sumCounters().getConnectingRobotCount() == 0, Duration.ofMinutes(5))) {
-            throw new IllegalStateException(
+            throw new WaitTimeoutException(
                     workers.sumCounters().getConnectingRobotCount() + " robots have no connection after 5 minutes");
         }
         clock.printProgress("All reachable robots are connected");
@@ -89,16 +107,18 @@ record RunContext(
                 () -> workers.sumCounters().getStaleRobotCount()
                         <= model.getLayout().getRobotCount() / 100,
                 Duration.ofMinutes(5))) {
-            throw new IllegalStateException(workers.sumCounters().getStaleRobotCount()
+            throw new WaitTimeoutException(workers.sumCounters().getStaleRobotCount()
                     + " robots have no acknowledged summary after 5 minutes");
         }
     }
 
-    /** Waits until no robot is draining its spool. Returns false if that count stays the same for two minutes. */
+    /** Waits until no robot is draining its spool. Returns false if for two minutes that count stays the same, and the unacknowledged reports do not fall. */
     boolean waitUntilDrained() throws InterruptedException {
         for (long count = getDrainingCount(); count > 0; count = getDrainingCount()) {
             long previousCount = count;
-            if (!clock.waitUntil(() -> getDrainingCount() != previousCount, Duration.ofMinutes(2))) {
+            long previousBacklog = countUnacknowledgedReports();
+            if (!clock.waitUntil(() -> getDrainingCount() != previousCount, Duration.ofMinutes(2))
+                    && countUnacknowledgedReports() >= previousBacklog) {
                 return false;
             }
         }
@@ -108,6 +128,11 @@ record RunContext(
     private LoadWindow.Sample takeSample() throws IOException {
         Duration cpuTime = usage.measureCpuTime();
         return new LoadWindow.Sample(clock.getMillis(), workers.sumCounters(), cpuTime);
+    }
+
+    private long countUnacknowledgedReports() {
+        FleetCounters counters = workers.sumCounters();
+        return counters.getProducedReportCount() - counters.getAcknowledgedReportCount();
     }
 
     private long getDrainingCount() {

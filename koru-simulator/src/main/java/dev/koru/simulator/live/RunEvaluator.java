@@ -10,10 +10,11 @@ import dev.koru.simulator.history.History;
 import dev.koru.simulator.history.HistoryChecker;
 import dev.koru.simulator.history.Rule;
 import dev.koru.simulator.history.Violations;
+import dev.koru.simulator.measurement.Disruption;
 import dev.koru.simulator.measurement.LoadWindow;
-import dev.koru.simulator.measurement.RolloutMeasurer;
 import dev.koru.simulator.measurement.RolloutRecord;
 import dev.koru.simulator.measurement.RolloutResult;
+import dev.koru.simulator.scenario.LiveRun;
 import dev.koru.simulator.wire.CoordinatorMessage;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,9 +42,10 @@ record RunEvaluator(
         List<RolloutRecord> rollouts,
         LoadFigures figures,
         LoadWindow.Figures overallLoad,
+        List<Disruption> disruptions,
         long connectMillis) {
     LiveRunner.Report evaluateRun() throws IOException, InterruptedException {
-        Optional<ReportTotals> totals = options.keepRunning() ? Optional.empty() : Optional.of(readFinalTotals());
+        Optional<ReportTotals> totals = options.keepRunning() ? Optional.empty() : readFinalTotals();
         History history = context.collectHistory(
                 Long.MIN_VALUE,
                 totals.map(stored -> stored.robots().stream()
@@ -51,8 +54,7 @@ record RunEvaluator(
         context.tasks().close();
         context.clock().printProgress("Checking the history");
         DecisionLog log = new DecisionLog(history);
-        List<RolloutResult> results =
-                RolloutMeasurer.measureRollouts(rollouts, history, log, context.clock()::toMillis);
+        List<RolloutResult> results = context.measureRollouts(rollouts, history, log);
         Violations violations = HistoryChecker.checkHistory(
                 history, log, Bounds.withTolerances(2 * context.workers().getClockErrorMillis(), 0));
 
@@ -62,14 +64,23 @@ record RunEvaluator(
     }
 
     /** A spool that does not drain is not an error here, because the checker reports its content as lost. */
-    private ReportTotals readFinalTotals() throws InterruptedException {
+    private Optional<ReportTotals> readFinalTotals() throws IOException, InterruptedException {
         context.clock().printProgress("Draining the robots' spools");
         context.workers().broadcast(CoordinatorMessage.newBuilder().setStopReporting(true));
         context.clock()
                 .waitUntil(() -> context.workers().sumCounters().getDrainingRobotCount() > 0, Duration.ofSeconds(10));
         context.waitUntilDrained();
         context.clock().printProgress("Reading the stored totals and the robots' histories");
-        return context.operator().getClient().reports().getTotals(new TotalsQuery(null, true));
+        AtomicReference<ReportTotals> totals = new AtomicReference<>();
+        context.errors()
+                .tryTask(
+                        "reading the stored totals",
+                        () -> totals.set(context.errors()
+                                .retryRead(() -> context.operator()
+                                        .getClient()
+                                        .reports()
+                                        .getTotals(new TotalsQuery(null, true)))));
+        return Optional.ofNullable(totals.get());
     }
 
     private RunResult createResult(Violations violations, List<RolloutResult> results, Optional<ReportTotals> totals)
@@ -90,9 +101,12 @@ record RunEvaluator(
                                 .stream()
                                 .map(kind -> rollouts.get(index).name() + " has no decision " + Json.formatEnum(kind))))
                 .toList();
+        List<String> errors = context.errors().listMessages();
         return new RunResult(
-                results.get(results.size() - 1).outcome(),
-                violations.getTotalCount() == 0 && unmetExpectations.isEmpty(),
+                results.isEmpty()
+                        ? LiveRun.Outcome.HELD
+                        : results.get(results.size() - 1).outcome(),
+                violations.getTotalCount() == 0 && unmetExpectations.isEmpty() && errors.isEmpty(),
                 violations.getTotalCount(),
                 context.model().getLayout().getRobotCount(),
                 findMaximum(results.stream().map(RolloutResult::onsetToRevertMs)),
@@ -117,13 +131,17 @@ record RunEvaluator(
                 findMaximum(figures.reconnectMillis.stream()),
                 findMaximum(figures.recoveryMillis.stream()),
                 context.faults().getFaultCount(),
+                context.probe().getControllerElectionCount(),
+                context.probe().getPartitionElectionCount(),
                 context.clusterDirectory().readDescription().cluster().nodes().size(),
                 context.workers().getSize(),
                 context.workers().getClockErrorMillis(),
                 options.seed(),
                 results,
+                disruptions,
                 violations.getExamples(),
-                unmetExpectations);
+                unmetExpectations,
+                errors);
     }
 
     private List<String> createTimeline() {

@@ -1,5 +1,6 @@
 package dev.koru.simulator.live;
 
+import dev.koru.simulator.measurement.Disruption;
 import dev.koru.simulator.measurement.RolloutResult;
 import dev.koru.simulator.scenario.LiveRun;
 import java.util.List;
@@ -33,10 +34,14 @@ public record RunResult(
         @Nullable Long reconnectMs,
         @Nullable Long recoveryMs,
         int faultCount,
+        long controllerElectionCount,
+        long partitionElectionCount,
         int nodeCount,
         int workerCount,
         long clockErrorMs,
         long seed,
         List<RolloutResult> rollouts,
+        List<Disruption> disruptions,
         List<String> violations,
-        List<String> unmetExpectations) {}
+        List<String> unmetExpectations,
+        List<String> errors) {}

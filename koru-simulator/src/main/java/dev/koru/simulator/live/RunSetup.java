@@ -109,6 +109,7 @@ record RunSetup(
                 model,
                 clock,
                 tasks,
+                new RunErrors(clock),
                 workDirectory,
                 directory,
                 operator,

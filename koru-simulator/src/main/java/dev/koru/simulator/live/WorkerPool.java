@@ -12,17 +12,22 @@ import dev.koru.simulator.wire.CoordinatorMessage;
 import dev.koru.simulator.wire.FleetCounters;
 import dev.koru.simulator.wire.FleetEvent;
 import dev.koru.simulator.wire.HealthSignal;
+import dev.koru.simulator.wire.HistoryChunk;
 import dev.koru.simulator.wire.RobotHistory;
 import dev.koru.simulator.wire.WorkerAssignment;
 import dev.koru.simulator.wire.WorkerMessage;
 import dev.koru.simulator.wire.WorkerStatus;
+import dev.koru.simulator.worker.CompressedHistories;
 import dev.koru.simulator.worker.RobotRange;
 import dev.koru.simulator.worker.WorkerProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToLongFunction;
@@ -47,7 +52,8 @@ final class WorkerPool {
     private final Listener listener;
     private final List<Worker> workers = new CopyOnWriteArrayList<>();
     private final List<LoadWindow> windows = new CopyOnWriteArrayList<>();
-    private final List<ByteString> histories = Collections.synchronizedList(new ArrayList<>());
+    private final List<HistoryChunk> historyChunks = Collections.synchronizedList(new ArrayList<>());
+    private final AtomicInteger historyCount = new AtomicInteger();
     private final AtomicInteger clockErrorMicros = new AtomicInteger();
 
     WorkerPool(
@@ -104,6 +110,8 @@ final class WorkerPool {
                 .setAcknowledgedReportCount(sumCounter(FleetCounters::getAcknowledgedReportCount))
                 .setStaleRobotCount(sumCounter(FleetCounters::getStaleRobotCount))
                 .setDialCount(sumCounter(FleetCounters::getDialCount))
+                .setGatewayDialCount(sumCounter(FleetCounters::getGatewayDialCount))
+                .setLostConnectionCount(sumCounter(FleetCounters::getLostConnectionCount))
                 .setPendingBacklogCount(sumCounter(FleetCounters::getPendingBacklogCount))
                 .setResentReportCount(sumCounter(FleetCounters::getResentReportCount))
                 .build();
@@ -120,17 +128,26 @@ final class WorkerPool {
         return clockErrorMicros.get() / 1_000L + 1;
     }
 
-    /** Returns the histories from {@code sinceMillis} on. They stay serialized, and each read of the list parses one. */
-    synchronized List<RobotHistory> collectHistories(long sinceMillis) throws InterruptedException {
+    /** Returns the histories from {@code sinceMillis} on. */
+    synchronized Collection<RobotHistory> collectHistories(long sinceMillis) throws InterruptedException {
         int robotCount = ranges.get(ranges.size() - 1).end();
         broadcast(CoordinatorMessage.newBuilder().setSendHistoriesSinceMillis(sinceMillis));
-        if (!clock.waitUntil(() -> histories.size() == robotCount, HISTORY_TIMEOUT)) {
-            throw new IllegalStateException(
-                    "received " + histories.size() + " robot histories, expected " + robotCount);
+        if (!clock.waitUntil(() -> historyCount.get() == robotCount, HISTORY_TIMEOUT)) {
+            throw new IllegalStateException("received " + historyCount + " robot histories, expected " + robotCount);
         }
-        List<ByteString> serialized = List.copyOf(histories);
-        histories.clear();
-        return new SerializedHistories(serialized);
+        Collection<RobotHistory> histories = new CompressedHistories(historyChunks);
+        historyChunks.clear();
+        historyCount.set(0);
+        return histories;
+    }
+
+    /** Returns the process name of each worker, by the index of its first robot. */
+    NavigableMap<Integer, String> mapProcessNames() {
+        NavigableMap<Integer, String> names = new TreeMap<>();
+        for (int index = 0; index < workers.size(); index++) {
+            names.put(ranges.get(index).first(), workers.get(index).processName);
+        }
+        return names;
     }
 
     private long sumCounter(ToLongFunction<FleetCounters> counter) {
@@ -142,6 +159,7 @@ final class WorkerPool {
 
     private final class Worker implements ConnectionListener<WorkerMessage> {
         private final Connection<CoordinatorMessage> connection;
+        private volatile String processName = "";
         private volatile WorkerStatus status = WorkerStatus.getDefaultInstance();
 
         Worker(Connection<CoordinatorMessage> connection) {
@@ -170,8 +188,11 @@ final class WorkerPool {
                         .build());
             } else if (message.hasStatus()) {
                 applyStatus(message.getStatus());
+            } else if (message.hasProcessName()) {
+                processName = message.getProcessName();
             } else {
-                histories.addAll(message.getHistoryChunk().getHistoriesList());
+                historyChunks.add(message.getHistoryChunk());
+                historyCount.addAndGet(message.getHistoryChunk().getRobotCount());
             }
         }
 

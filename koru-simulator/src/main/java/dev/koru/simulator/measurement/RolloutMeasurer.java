@@ -1,5 +1,7 @@
 package dev.koru.simulator.measurement;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.koru.api.rollout.Decision;
 import dev.koru.simulator.history.Activation;
 import dev.koru.simulator.history.DecisionLog;
@@ -17,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes the figures of one rollout from the robots' histories. Each time runs to the last reachable robot. */
 public final class RolloutMeasurer {
-    /** A robot counts as unreachable for this long after its link has returned or its agent has restarted. */
-    private static final long RECONNECT_MILLIS = 5_000;
-
     private final RolloutRecord rollout;
     private final History history;
     private final DecisionLog log;
@@ -35,6 +34,10 @@ public final class RolloutMeasurer {
     private final LongSummaryStatistics suspendDelays = new LongSummaryStatistics();
     private final LongSummaryStatistics majorityLossDelays = new LongSummaryStatistics();
     private final LongStream.Builder revertDelays = LongStream.builder();
+    private final long originEpochMillis;
+    private final PhaseCollector phases;
+    private final HarmExposure.Collector exposure;
+    private boolean withdrawnBeforeRollback;
     private long firstActivationMillis = Long.MAX_VALUE;
     private long candidateMillis;
     private int unreachableCount;
@@ -42,7 +45,11 @@ public final class RolloutMeasurer {
     private int staleGrantUnawareCount;
 
     private RolloutMeasurer(
-            RolloutRecord rollout, History history, DecisionLog log, ToLongFunction<Instant> wallClock) {
+            RolloutRecord rollout,
+            History history,
+            DecisionLog log,
+            RobotLocator locator,
+            ToLongFunction<Instant> wallClock) {
         this.rollout = rollout;
         this.history = history;
         this.log = log;
@@ -56,37 +63,63 @@ public final class RolloutMeasurer {
                 ? Activation.NEVER
                 : Math.min(firstSeenMillis, wallClock.applyAsLong(rollback.savedAt()));
         issuedMillis = Math.min(savedMillis, log.getFirstOrderMillis(rollout.modelId()));
+        originEpochMillis = -wallClock.applyAsLong(Instant.EPOCH);
+        long orderMillis = log.findFirstOrderTime(rollout.modelId())
+                .map(wallClock::applyAsLong)
+                .orElse(issuedMillis);
+        phases = new PhaseCollector(Math.min(orderMillis, issuedMillis), locator);
+        exposure = new HarmExposure.Collector(
+                requireNonNullElse(rollout.harmOnsetMillis(), Activation.NEVER), history.endMillis());
     }
 
     /** {@code wallClock} converts the servers' wall times to the reference clock. */
     public static List<RolloutResult> measureRollouts(
-            List<RolloutRecord> rollouts, History history, DecisionLog log, ToLongFunction<Instant> wallClock) {
+            List<RolloutRecord> rollouts,
+            History history,
+            DecisionLog log,
+            RobotLocator locator,
+            ToLongFunction<Instant> wallClock) {
         List<RolloutMeasurer> measurers = rollouts.stream()
-                .map(rollout -> new RolloutMeasurer(rollout, history, log, wallClock))
+                .map(rollout -> new RolloutMeasurer(rollout, history, log, locator, wallClock))
                 .toList();
         history.forEachRobot(robot -> {
             RobotTimeline timeline = new RobotTimeline(robot, history.endMillis());
-            for (RolloutMeasurer measurer : measurers) {
-                timeline.getActivations().stream()
-                        .filter(activation -> activation.modelId() == measurer.rollout.modelId())
-                        .forEach(activation -> measurer.addActivation(timeline, activation));
-                measurer.countStaleGrants(robot);
-            }
+            measurers.forEach(measurer -> measurer.addRobot(robot, timeline));
         });
         return measurers.stream().map(RolloutMeasurer::createResult).toList();
     }
 
-    private synchronized void addActivation(RobotTimeline robot, Activation activation) {
+    private void addRobot(RobotHistory robot, RobotTimeline timeline) {
+        List<Activation> activations = timeline.getActivations().stream()
+                .filter(activation -> activation.modelId() == rollout.modelId())
+                .toList();
+        for (Activation activation : activations) {
+            long revertStartMillis = Math.min(activation.revertStartMillis(), history.endMillis());
+            boolean rolledBack = rollback != null
+                    && log.findRollback(activation)
+                            .filter(decision -> decision.sequence() == rollback.sequence())
+                            .isPresent();
+            if (rolledBack
+                    && revertStartMillis >= issuedMillis
+                    && timeline.isReachable(issuedMillis, revertStartMillis)) {
+                phases.addRevert(robot, activation.modelId(), activation.startMillis(), revertStartMillis);
+            }
+            addActivation(timeline, activation, rolledBack);
+        }
+        if (rollout.harmedRobots().get(robot.getRobotIndex())) {
+            exposure.addRobot(timeline, activations);
+        }
+        countStaleGrants(robot);
+    }
+
+    private synchronized void addActivation(RobotTimeline robot, Activation activation, boolean rolledBack) {
         firstActivationMillis = Math.min(firstActivationMillis, activation.startMillis());
         long revertStartMillis = Math.min(activation.revertStartMillis(), history.endMillis());
         long revertEndMillis = Math.min(activation.endMillis(), history.endMillis());
         candidateMillis += Math.min(revertEndMillis, activation.promotedMillis()) - activation.startMillis();
-        if (rollback != null
-                && revertStartMillis >= issuedMillis
-                && log.findRollback(activation)
-                        .filter(decision -> decision.sequence() == rollback.sequence())
-                        .isPresent()) {
-            if (isReachable(robot, issuedMillis, revertStartMillis)) {
+        withdrawnBeforeRollback |= rolledBack && revertStartMillis < issuedMillis;
+        if (rolledBack && revertStartMillis >= issuedMillis) {
+            if (robot.isReachable(issuedMillis, revertStartMillis)) {
                 revertStarts.accept(revertStartMillis);
                 revertDelays.accept(revertStartMillis - savedMillis);
                 revertEnds.accept(revertEndMillis);
@@ -97,7 +130,7 @@ public final class RolloutMeasurer {
         Long suspendMillis = rollout.suspendMillis();
         if (suspendMillis != null
                 && revertStartMillis >= suspendMillis
-                && isReachable(robot, suspendMillis, revertStartMillis)) {
+                && robot.isReachable(suspendMillis, revertStartMillis)) {
             suspendDelays.accept(revertEndMillis - suspendMillis);
         }
         for (Interval loss : history.majorityLosses()) {
@@ -128,50 +161,47 @@ public final class RolloutMeasurer {
     private RolloutResult createResult() {
         Long onsetMillis =
                 rollout.harmOnsetMillis() == null ? null : Math.max(rollout.harmOnsetMillis(), firstActivationMillis);
+        Long causeMillis = onsetMillis == null || onsetMillis > issuedMillis ? null : onsetMillis;
+        Long evidenceMillis = findEvidenceMillis();
+        Distribution savedDelays = Distribution.summarizeValues(revertDelays.build());
+        if (revertEnds.getCount() == 0 && withdrawnBeforeRollback) {
+            // A probe has every reachable robot on the old model, and the rollback makes that final.
+            revertEnds.accept(issuedMillis);
+        }
         return new RolloutResult(
                 rollout.name(),
                 rollout.outcome(),
-                onsetMillis == null || onsetMillis > issuedMillis ? null : computeDelay(onsetMillis, revertEnds),
-                computeDelay(findEvidenceMillis(), revertStarts),
+                computeDelay(causeMillis, revertEnds),
+                evidenceMillis == null || evidenceMillis > revertStarts.getMax()
+                        ? null
+                        : computeDelay(evidenceMillis, revertStarts),
                 computeDelay(savedMillis, revertStarts),
-                computePercentiles(revertDelays.build().sorted().toArray()),
+                savedDelays == null
+                        ? null
+                        : new RolloutResult.Percentiles(savedDelays.p50(), savedDelays.p99(), savedDelays.p999()),
                 computeDelay(0L, suspendDelays),
                 computeDelay(0L, majorityLossDelays),
                 (int) revertStarts.getCount(),
                 unreachableCount,
                 Math.round(candidateMillis / 3_600.0) / 1_000.0,
                 staleGrantCount,
-                staleGrantUnawareCount);
+                staleGrantUnawareCount,
+                phases.createPhases(causeMillis, evidenceMillis, savedMillis, originEpochMillis),
+                onsetMillis == null ? null : exposure.createExposure(onsetMillis));
     }
 
     /** A false alarm of the reference gate says nothing about a rollback that followed the onset of harm. */
     private @Nullable Long findEvidenceMillis() {
-
         Long evidenceMillis = rollout.evidenceMillis();
         Long onsetMillis = rollout.harmOnsetMillis();
         boolean falseAlarm = evidenceMillis != null
                 && onsetMillis != null
                 && evidenceMillis < onsetMillis
                 && onsetMillis <= issuedMillis;
-        boolean afterReverts = evidenceMillis != null && evidenceMillis > revertStarts.getMax();
-        return (falseAlarm || afterReverts) ? null : evidenceMillis;
+        return falseAlarm ? null : evidenceMillis;
     }
 
     private static @Nullable Long computeDelay(@Nullable Long startMillis, LongSummaryStatistics endTimes) {
         return startMillis == null || endTimes.getCount() == 0 ? null : endTimes.getMax() - startMillis;
-    }
-
-    private static RolloutResult.@Nullable Percentiles computePercentiles(long[] sorted) {
-        int count = sorted.length;
-        return count == 0
-                ? null
-                : new RolloutResult.Percentiles(
-                        sorted[count / 2], sorted[(int) (count * 0.99)], sorted[(int) (count * 0.999)]);
-    }
-
-    private static boolean isReachable(RobotTimeline robot, long fromMillis, long toMillis) {
-        return robot.getOfflineIntervals().stream()
-                .noneMatch(offline ->
-                        offline.startMillis() <= toMillis && offline.endMillis() + RECONNECT_MILLIS >= fromMillis);
     }
 }

@@ -1,6 +1,7 @@
 package dev.koru.simulator.measurement;
 
 import dev.koru.simulator.scenario.LiveRun;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What the coordinator observed of one rollout. Times are on the reference clock, and null if the event did not occur.
  *
  * @param harmOnsetMillis the scripted start of the first harmful effect
+ * @param harmedRobots the indexes of the robots that the effects harm while they run the candidate
  * @param evidenceMillis the alarm of the reference gate
  * @param suspendMillis when the operator began an emergency stop
  */
@@ -17,6 +19,7 @@ public record RolloutRecord(
         LiveRun.Release release,
         LiveRun.Outcome outcome,
         @Nullable Long harmOnsetMillis,
+        BitSet harmedRobots,
         @Nullable Long evidenceMillis,
         @Nullable Long suspendMillis,
         List<ActionRecord> actions) {}

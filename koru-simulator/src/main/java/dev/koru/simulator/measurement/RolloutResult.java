@@ -17,7 +17,9 @@ public record RolloutResult(
         int unreachableRobotCount,
         double candidateRobotHours,
         int staleGrantRobotCount,
-        int staleGrantUnawareRobotCount) {
+        int staleGrantUnawareRobotCount,
+        @Nullable RevertPhases phases,
+        @Nullable HarmExposure exposure) {
     /** The 50th, 99th and 99.9th percentile of a time over the robots. */
     public record Percentiles(long p50, long p99, long p999) {}
 }

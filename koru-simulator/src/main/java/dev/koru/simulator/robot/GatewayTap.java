@@ -29,6 +29,9 @@ final class GatewayTap implements Network {
     /** How long an isolated robot has to act on the delayed commands before it hears of the new epoch. */
     private static final Duration ISOLATION_AFTER_DELIVERY = Duration.ofSeconds(3);
 
+    /** The end of a younger connection is no loss: the agent opens and closes connections to find a healthy gateway. */
+    private static final long ESTABLISHED_MILLIS = 10_000;
+
     private final Network network;
     private final RobotRecorder recorder;
     private final RandomGenerator random;
@@ -91,10 +94,17 @@ final class GatewayTap implements Network {
             implements ConnectionListener<GatewayMessage> {
         private final ConnectionListener<GatewayMessage> listener;
         private final Connection<RobotMessage> connection;
+        private final String gatewayName;
+        private final EventLoop eventLoop;
         private boolean awaitingFirstMessage = true;
+        private long establishedMillis = Long.MAX_VALUE;
+        private boolean standby;
 
         TappedConnection(NodeAddress address, EventLoop eventLoop, ConnectionListener<GatewayMessage> listener) {
             this.listener = listener;
+            this.eventLoop = eventLoop;
+            gatewayName = address.name();
+            recorder.recordDial();
             connection = network.connect(Services.ROBOT, address, eventLoop, this);
         }
 
@@ -104,6 +114,7 @@ final class GatewayTap implements Network {
                 if (message.hasFrame()) {
                     activeConnection = this;
                 }
+                standby = message.hasHello() ? message.getHello().getStandby() : standby;
                 recorder.recordSent(message);
                 connection.send(message);
             }
@@ -126,18 +137,22 @@ final class GatewayTap implements Network {
         }
 
         void deliverMessage(GatewayMessage message) {
-            recorder.recordReceived(message, awaitingFirstMessage);
+            recorder.recordReceived(message, awaitingFirstMessage, gatewayName, standby);
             awaitingFirstMessage = false;
             listener.onMessage(message);
         }
 
         @Override
         public void onOpen() {
+            establishedMillis = eventLoop.getTimeMillis() + ESTABLISHED_MILLIS;
             listener.onOpen();
         }
 
         @Override
         public void onClose(String reason) {
+            if (eventLoop.getTimeMillis() >= establishedMillis) {
+                recorder.recordConnectionLoss();
+            }
             listener.onClose(reason);
         }
 

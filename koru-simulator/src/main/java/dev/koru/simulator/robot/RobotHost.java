@@ -29,6 +29,12 @@ public interface RobotHost {
 
     default void onReportsResent(long reportCount) {}
 
+    /** The agent has dialed a gateway while its link was up. */
+    default void onGatewayDialed() {}
+
+    /** An established gateway connection has ended while the link was up. */
+    default void onConnectionLost() {}
+
     /** {@code latencyMillis} runs from the first sending. Summaries that a link outage delayed are omitted. */
     default void onSummaryAcknowledged(long latencyMillis) {}
 }

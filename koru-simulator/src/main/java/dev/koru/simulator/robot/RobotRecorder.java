@@ -116,6 +116,18 @@ final class RobotRecorder {
         reports.recordProduced(reportCount, clock.getAsLong());
     }
 
+    void recordDial() {
+        if (linkUp) {
+            host.onGatewayDialed();
+        }
+    }
+
+    void recordConnectionLoss() {
+        if (linkUp) {
+            host.onConnectionLost();
+        }
+    }
+
     void recordSent(RobotMessage message) {
         if (message.hasHello()) {
             bootId = message.getHello().getBootId();
@@ -131,7 +143,7 @@ final class RobotRecorder {
         }
     }
 
-    void recordReceived(GatewayMessage message, boolean firstOnConnection) {
+    void recordReceived(GatewayMessage message, boolean firstOnConnection, String gatewayName, boolean standby) {
         if (firstOnConnection && !message.getDirectiveUpdate().hasDirective() && !message.hasRejection()) {
             addEvent(RobotEvent.newBuilder()
                     .setUnexpectedFirstMessage(message.getBodyCase().name()));
@@ -141,29 +153,34 @@ final class RobotRecorder {
         } else if (message.hasGrant()) {
             recordGrant(message.getGrant());
         } else if (message.hasDirectiveUpdate()) {
+            RobotEvent delivery = RobotEvent.newBuilder()
+                    .setGatewayName(gatewayName)
+                    .setStandby(standby)
+                    .build();
             if (message.getDirectiveUpdate().hasDirective()) {
-                recordDirective(summarizeDirective(message.getDirectiveUpdate().getDirective()));
+                recordDirective(summarizeDirective(message.getDirectiveUpdate().getDirective()), delivery);
             }
-            recordOrders(message.getDirectiveUpdate().getRevertOrdersList());
+            recordOrders(message.getDirectiveUpdate().getRevertOrdersList(), delivery);
         }
     }
 
-    private void recordDirective(ReceivedDirective directive) {
+    private void recordDirective(ReceivedDirective directive, RobotEvent delivery) {
         if (!Objects.equals(directive, lastDirective)) {
             lastDirective = directive;
             lastRequestedModelId = 0;
-            addEvent(RobotEvent.newBuilder().setDirective(directive));
+            addEvent(delivery.toBuilder().setDirective(directive));
         }
     }
 
-    private void recordOrders(List<RevertOrder> orders) {
+    private void recordOrders(List<RevertOrder> orders, RobotEvent delivery) {
         for (RevertOrder order : orders) {
             if (!lastOrderIds.contains(order.getOrderId())) {
-                addEvent(RobotEvent.newBuilder()
+                addEvent(delivery.toBuilder()
                         .setOrder(ReceivedOrder.newBuilder()
                                 .setModelId(ModelDigests.toModelId(order.getDigest()))
                                 .setRolloutId(order.getRolloutId())
                                 .addAllCohortIds(order.getStableCohortIdsList())
+                                .setIssueEpochMillis(order.getIssueEpochMillis())
                                 .setIdempotencyKey(order.getIdempotencyKey())));
             }
         }

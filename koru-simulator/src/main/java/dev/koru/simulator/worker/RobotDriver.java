@@ -23,7 +23,6 @@ final class RobotDriver implements RobotHost {
 
     private static final Duration AGENT_RESTART_TIME = Duration.ofSeconds(1);
     private static final Duration REBOOT_TIME = Duration.ofSeconds(5);
-    private static final long STALE_MILLIS = 3_000;
 
     private final int robotIndex;
     private final RobotShard shard;
@@ -52,6 +51,7 @@ final class RobotDriver implements RobotHost {
     private boolean spoolComplete = true;
     private int outageCount;
     private long runningModelId;
+    /** The time of the last acknowledgement, or that at which the link was last known to be down. */
     private long acknowledgedMillis;
 
     RobotDriver(int robotIndex, RobotShard shard, SiteSimulation site, RobotFactory factory) {
@@ -120,6 +120,9 @@ final class RobotDriver implements RobotHost {
         boolean linkUp = outageCount == 0;
         tracer.setLinkUp(timeMillis, linkUp);
         shard.scheduleEffect(timeMillis, () -> {
+            if (!robot.isLinkUp()) {
+                acknowledgedMillis = machine.sharedLoop().getTimeMillis();
+            }
             robot.setLinkUp(linkUp || shard.isReportingStopped());
             refreshCounts();
         });
@@ -169,7 +172,7 @@ final class RobotDriver implements RobotHost {
     }
 
     RobotHistory getHistory() {
-        return robot.getHistory();
+        return robot.getHistory().toBuilder().setRobotIndex(robotIndex).build();
     }
 
     @Override
@@ -208,6 +211,16 @@ final class RobotDriver implements RobotHost {
     }
 
     @Override
+    public void onGatewayDialed() {
+        metrics.gatewayDials.increment();
+    }
+
+    @Override
+    public void onConnectionLost() {
+        metrics.lostConnections.increment();
+    }
+
+    @Override
     public void onSummaryAcknowledged(long latencyMillis) {
         acknowledgedMillis = machine.sharedLoop().getTimeMillis();
         stale.setValue(false);
@@ -218,7 +231,8 @@ final class RobotDriver implements RobotHost {
         awaitingConnection &= isConnecting();
         connected.setValue(robot.isConnected());
         connecting.setValue(awaitingConnection);
-        stale.setValue(robot.isLinkUp() && machine.sharedLoop().getTimeMillis() - acknowledgedMillis > STALE_MILLIS);
+        stale.setValue(robot.isLinkUp()
+                && machine.sharedLoop().getTimeMillis() - acknowledgedMillis > WorkerProtocol.STALE_MILLIS);
         draining.setValue(hasBacklog && robot.isLinkUp());
         offlineOnCandidate.setValue(onCandidate.isSet() && !robot.isLinkUp());
     }

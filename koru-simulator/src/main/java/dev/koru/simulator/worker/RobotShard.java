@@ -120,8 +120,12 @@ final class RobotShard implements SiteListener {
         robots.forEach(RobotDriver::drainSpool);
     }
 
-    List<RobotHistory> listHistories() {
-        return robots.stream().map(RobotDriver::getHistory).toList();
+    List<RobotHistory> listHistories(int offset, int maxCount) {
+        return robots.stream()
+                .skip(offset)
+                .limit(maxCount)
+                .map(RobotDriver::getHistory)
+                .toList();
     }
 
     /** Runs {@code task} at {@code timeMillis}, which must not be earlier than that of the previous call. */

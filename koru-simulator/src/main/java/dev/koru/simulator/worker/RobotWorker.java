@@ -2,7 +2,6 @@ package dev.koru.simulator.worker;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import dev.koru.agent.fencing.SignatureVerifier;
 import dev.koru.netty.SystemEnvironment;
 import dev.koru.runtime.Connection;
@@ -23,6 +22,7 @@ import dev.koru.simulator.wire.StageStart;
 import dev.koru.simulator.wire.WorkerAssignment;
 import dev.koru.simulator.wire.WorkerMessage;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +30,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,7 @@ public final class RobotWorker implements ConnectionListener<CoordinatorMessage>
     private final NodeAddress coordinator;
     private final int threadCount;
     private final EventLoop eventLoop;
+    private final Executor historyEncoder;
     private final ReferenceClock clock;
     private final long connectDeadlineMillis;
     private final WorkerMetrics metrics = new WorkerMetrics();
@@ -67,6 +69,7 @@ public final class RobotWorker implements ConnectionListener<CoordinatorMessage>
         this.coordinator = coordinator;
         this.threadCount = threadCount;
         eventLoop = environment.createEventLoop("coordinator-link");
+        historyEncoder = environment.createWorker("history-encoder");
         clock = new ReferenceClock(eventLoop::getNanoTime);
         connectDeadlineMillis = eventLoop.getTimeMillis() + CONNECT_TIMEOUT.toMillis();
     }
@@ -85,6 +88,8 @@ public final class RobotWorker implements ConnectionListener<CoordinatorMessage>
     @Override
     public void onOpen() {
         opened = true;
+        sendMessage(WorkerMessage.newBuilder()
+                .setProcessName(ManagementFactory.getRuntimeMXBean().getName()));
         sendClockProbe();
         eventLoop.scheduleRepeating(CLOCK_PROBE_PERIOD, this::sendClockProbe);
     }
@@ -104,7 +109,7 @@ public final class RobotWorker implements ConnectionListener<CoordinatorMessage>
             }
             case STOP_REPORTING -> runOnShards(RobotShard::stopReporting);
             case SEND_HISTORIES_SINCE_MILLIS ->
-                runOnShards(shard -> sendHistories(shard.listHistories(), message.getSendHistoriesSinceMillis()));
+                runOnShards(shard -> sendHistories(shard, 0, message.getSendHistoriesSinceMillis()));
             case BODY_NOT_SET -> throw new IllegalArgumentException("the coordinator's message has no body");
         }
     }
@@ -198,20 +203,24 @@ public final class RobotWorker implements ConnectionListener<CoordinatorMessage>
                         .setClockErrorMicros(clock.getErrorMicros())));
     }
 
-    private void sendHistories(List<RobotHistory> histories, long sinceMillis) {
-        for (int start = 0; start < histories.size(); start += HISTORIES_PER_CHUNK) {
-            List<ByteString> chunk =
-                    histories.subList(start, Math.min(histories.size(), start + HISTORIES_PER_CHUNK)).stream()
-                            .map(history -> trimHistory(history, sinceMillis).toByteString())
-                            .toList();
-            eventLoop.execute(() -> sendMessage(WorkerMessage.newBuilder()
-                    .setHistoryChunk(HistoryChunk.newBuilder().addAllHistories(chunk))));
+    /** Copies one chunk at a time on the shard's event loop, so that its robots keep their schedule. */
+    private void sendHistories(RobotShard shard, int offset, long sinceMillis) {
+        List<RobotHistory> histories = shard.listHistories(offset, HISTORIES_PER_CHUNK);
+        if (!histories.isEmpty()) {
+            historyEncoder.execute(() -> {
+                HistoryChunk chunk = CompressedHistories.encodeChunk(histories.stream()
+                        .map(history -> trimHistory(history, sinceMillis))
+                        .toList());
+                eventLoop.execute(() -> sendMessage(WorkerMessage.newBuilder().setHistoryChunk(chunk)));
+                shard.getEventLoop().execute(() -> sendHistories(shard, offset + histories.size(), sinceMillis));
+            });
         }
     }
 
-    /** Keeps the earlier events that tell whether the robot is reachable. */
+    /** Keeps the earlier events that tell whether the robot is reachable. Only seeded runs check the status times. */
     private static RobotHistory trimHistory(RobotHistory history, long sinceMillis) {
         return history.toBuilder()
+                .clearStatusMillis()
                 .clearEvents()
                 .addAllEvents(history.getEventsList().stream()
                         .filter(event ->

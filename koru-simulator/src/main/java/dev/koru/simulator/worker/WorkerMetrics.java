@@ -21,6 +21,8 @@ final class WorkerMetrics {
     final LongAdder drainingRobots = new LongAdder();
     final LongAdder staleRobots = new LongAdder();
     final LongAdder dials = new LongAdder();
+    final LongAdder gatewayDials = new LongAdder();
+    final LongAdder lostConnections = new LongAdder();
     final LongAdder pendingBacklogs = new LongAdder();
     final LongAdder producedReports = new LongAdder();
     final LongAdder acknowledgedReports = new LongAdder();
@@ -44,6 +46,8 @@ final class WorkerMetrics {
                         .setAcknowledgedReportCount(acknowledgedReports.sum())
                         .setStaleRobotCount(staleRobots.sum())
                         .setDialCount(dials.sum())
+                        .setGatewayDialCount(gatewayDials.sum())
+                        .setLostConnectionCount(lostConnections.sum())
                         .setPendingBacklogCount(pendingBacklogs.sum())
                         .setResentReportCount(resentReports.sum()));
         for (HealthSignal signal = signals.poll(); signal != null; signal = signals.poll()) {

@@ -17,6 +17,8 @@ public final class WorkerProtocol {
             Port.CONTROLLER, WorkerMessage.parser(), MAX_MESSAGE_BYTES, CoordinatorMessage.parser(), MAX_MESSAGE_BYTES);
     public static final String COORDINATOR_NAME = "simulator";
     public static final int HISTOGRAM_DIGITS = 2;
+    /** A robot whose link is up is stale this long after the last acknowledgement of a summary. */
+    public static final long STALE_MILLIS = 3_000;
 
     private WorkerProtocol() {}
 

@@ -7,6 +7,7 @@ import dev.koru.simulator.measurement.RolloutRecord;
 import dev.koru.simulator.measurement.RolloutResult;
 import dev.koru.simulator.scenario.LiveRun;
 import dev.koru.simulator.scenario.ScenarioLoader;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -38,8 +39,31 @@ class ExpectationsTest {
         List<ActionRecord> actions = List.of(new ActionRecord(SETTINGS.actions().get(0), faultMillis));
         return Expectations.listUnmet(
                 SETTINGS,
-                new RolloutRecord("release", 1, LiveRun.Release.SCRIPTED, outcome, 0L, evidenceMillis, null, actions),
+                new RolloutRecord(
+                        "release",
+                        1,
+                        LiveRun.Release.SCRIPTED,
+                        outcome,
+                        0L,
+                        new BitSet(),
+                        evidenceMillis,
+                        null,
+                        actions),
                 new RolloutResult(
-                        "release", outcome, 2000L, evidenceToRevertMillis, 200L, null, null, null, 10, 0, 1, 0, 0));
+                        "release",
+                        outcome,
+                        2000L,
+                        evidenceToRevertMillis,
+                        200L,
+                        null,
+                        null,
+                        null,
+                        10,
+                        0,
+                        1,
+                        0,
+                        0,
+                        null,
+                        null));
     }
 }

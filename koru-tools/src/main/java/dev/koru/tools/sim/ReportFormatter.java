@@ -3,6 +3,7 @@ package dev.koru.tools.sim;
 import dev.koru.api.json.Json;
 import dev.koru.simulator.live.LiveRunner;
 import dev.koru.simulator.live.RunResult;
+import dev.koru.simulator.measurement.PhaseTable;
 import dev.koru.simulator.measurement.RolloutResult;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,7 @@ final class ReportFormatter {
         addCount("Robots reverted", rollout.revertedRobotCount());
         addCount("Robots unreachable at the rollback", rollout.unreachableRobotCount());
         addCount("Robots that got a deposed leader's grant", rollout.staleGrantRobotCount());
+        lines.addAll(PhaseTable.formatLines(rollout));
     }
 
     private void addRun(RunResult result) {
@@ -47,9 +49,15 @@ final class ReportFormatter {
         addFigure("Summary freshness, p99", result.freshnessP99Ms(), " ms");
         addFigure("Replay of the backlog", result.replayDrainMs(), " ms");
         addFigure("Reconnection", result.reconnectMs(), " ms");
+        addFigure("Elections of the controllers", result.controllerElectionCount(), "");
+        addFigure("Elections of the partitions", result.partitionElectionCount(), "");
+        result.disruptions()
+                .forEach(disruption ->
+                        lines.add("  Disruption from " + disruption.startMs() + " ms: " + disruption.describe()));
         addFigure("Violations of the promises P1 to P5", result.violationCount(), "");
         lines.addAll(result.violations());
         lines.addAll(result.unmetExpectations());
+        lines.addAll(result.errors());
     }
 
     private void addCount(String label, int count) {

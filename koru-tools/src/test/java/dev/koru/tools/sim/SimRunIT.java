@@ -65,6 +65,14 @@ class SimRunIT {
             assertThat(result.get(field).asDouble()).as(field).isPositive();
         }
         assertThat(result.get("evidence_to_revert_ms").isNumber()).isTrue();
+        assertThat(result.get("controller_election_count").asInt()).isPositive();
+        JsonNode phases = result.at("/rollouts/0/phases");
+        assertThat(phases.at("/order_to_revert_ms/count").asInt())
+                .isEqualTo(result.at("/rollouts/0/reverted_robot_count").asInt())
+                .isPositive();
+        assertThat(phases.get("workers")).hasSize(2);
+        assertThat(phases.at("/last_robots/0/gateway").asText()).isNotEmpty();
+        assertThat(result.at("/disruptions/0/lost_connection_count").asInt()).isPositive();
         assertThat(Files.readString(directory.resolve("progress.log")))
                 .containsSubsequence("robots reverted; onset_to_revert", "Checking the history");
         assertThat(new LocalCluster(new ClusterDirectory(workDirectory.resolve("cluster"))).listNodes())

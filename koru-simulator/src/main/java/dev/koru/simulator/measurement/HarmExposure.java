@@ -1,0 +1,71 @@
+package dev.koru.simulator.measurement;
+
+import dev.koru.simulator.history.Activation;
+import dev.koru.simulator.history.RobotTimeline;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How long the harmed robots ran the candidate after the onset, whether a probe, a lease or a rollback ended that.
+ *
+ * @param onsetToFirstRevertMs until each reachable harmed robot first began to leave the candidate
+ * @param returnedRobotCount the harmed robots that activated it again after that
+ * @param maxReturnMs the longest time that one robot's returns added
+ */
+public record HarmExposure(
+        Distribution onsetToFirstRevertMs, int returnedRobotCount, long maxReturnMs, long robotSeconds) {
+
+    /** Sums the activations of the harmed robots. Thread-safe. */
+    static final class Collector {
+        private final long scriptedOnsetMillis;
+        private final long endMillis;
+        private final LongStream.Builder firstRevertMillis = LongStream.builder();
+        private int returnedRobotCount;
+        private long maxReturnMillis;
+        private long robotMillis;
+
+        Collector(long scriptedOnsetMillis, long endMillis) {
+            this.scriptedOnsetMillis = scriptedOnsetMillis;
+            this.endMillis = endMillis;
+        }
+
+        /** {@code activations} are those of the candidate, in time order. */
+        void addRobot(RobotTimeline robot, List<Activation> activations) {
+            List<Activation> harmful = activations.stream()
+                    .filter(activation -> activation.revertStartMillis() > scriptedOnsetMillis)
+                    .toList();
+            if (harmful.isEmpty() || scriptedOnsetMillis >= endMillis) {
+                return;
+            }
+            long revertMillis = Math.min(harmful.get(0).revertStartMillis(), endMillis);
+            boolean reachable = robot.isReachable(scriptedOnsetMillis, revertMillis);
+            long returnMillis =
+                    harmful.stream().skip(1).mapToLong(this::computeHarmMillis).sum();
+            synchronized (this) {
+                if (reachable) {
+                    firstRevertMillis.accept(revertMillis);
+                }
+                returnedRobotCount += harmful.size() > 1 ? 1 : 0;
+                maxReturnMillis = Math.max(maxReturnMillis, returnMillis);
+                robotMillis += computeHarmMillis(harmful.get(0)) + returnMillis;
+            }
+        }
+
+        /** Returns null if no reachable robot was harmed. Must be called at most once. */
+        synchronized @Nullable HarmExposure createExposure(long onsetMillis) {
+            Distribution delays =
+                    Distribution.summarizeValues(firstRevertMillis.build().map(millis -> millis - onsetMillis));
+            return delays == null
+                    ? null
+                    : new HarmExposure(delays, returnedRobotCount, maxReturnMillis, robotMillis / 1_000);
+        }
+
+        private long computeHarmMillis(Activation activation) {
+            return Math.max(
+                    0,
+                    Math.min(activation.endMillis(), endMillis)
+                            - Math.max(activation.startMillis(), scriptedOnsetMillis));
+        }
+    }
+}
