@@ -14,6 +14,8 @@ final class BacklogScorer {
     /** The counter judges the age of a whole summary by its end. */
     private static final int MAX_INTERVAL_MILLIS = 5000;
 
+    private static final HealthReport REPORT_WITHOUT_EVENTS = new HealthReport(0, false, 0, 0, 0, 0, 0);
+
     private final EvidenceRecorder recorder;
     private final long minEndMillis;
     private final int counterFlags;
@@ -37,16 +39,26 @@ final class BacklogScorer {
     /** Scores the reports of {@code block} whose sequence numbers are in {@code ranges}. */
     void scoreRanges(EncodedBlock block, List<RangeSet.Range> ranges, long arrivalMillis) {
         for (EncodedBlock part : BlockSplitter.splitBlock(block, block.isGap() ? List.of() : ranges, Long.MAX_VALUE)) {
-            scoreReports(part, arrivalMillis);
+            scoreReports(part, BlockTotals.sumReports(part.openCursor(), part.reportCount()), arrivalMillis);
         }
     }
 
+    /** Scores all reports of {@code block}. An ordinary frame's block becomes one summary, without being decoded. */
+    void scoreBlock(EncodedBlock block, BlockTotals totals, boolean hasReadings, long arrivalMillis) {
+        int totalMillis = block.openCursor().readIntervalMillis() + totals.spanMillis();
+        if (hasReadings || totals.hasEvents() || totalMillis >= MAX_INTERVAL_MILLIS) {
+            scoreReports(block, totals, arrivalMillis);
+            return;
+        }
+        intervalMillis = totalMillis;
+        workingMillis = totals.workingMillis();
+        pickAttemptCount = totals.pickAttemptCount();
+        addSummary(REPORT_WITHOUT_EVENTS, Math.max(minEndMillis, arrivalMillis - block.ageMillis()));
+    }
+
     /** A summary ends at each report that has an event, so every event keeps its time. */
-    private void scoreReports(EncodedBlock block, long arrivalMillis) {
-        long endMillis = arrivalMillis
-                - block.ageMillis()
-                - BlockTotals.sumReports(block.openCursor(), block.reportCount())
-                        .spanMillis();
+    private void scoreReports(EncodedBlock block, BlockTotals totals, long arrivalMillis) {
+        long endMillis = arrivalMillis - block.ageMillis() - totals.spanMillis();
         ReportCursor cursor = block.openCursor();
         for (int index = 0; index < block.reportCount(); index++) {
             HealthReport report = cursor.readFixedFields();

@@ -13,7 +13,10 @@ final class BlockSplitter {
 
     /** Returns the parts of a valid {@code block} within {@code ranges}, cut where the age crosses {@code lateAgeMillis}. */
     static List<EncodedBlock> splitBlock(EncodedBlock block, List<RangeSet.Range> ranges, long lateAgeMillis) {
-        if (block.isGap() || ranges.isEmpty()) {
+        if (ranges.isEmpty()) {
+            return List.of();
+        }
+        if (block.isGap()) {
             return ranges.stream()
                     .map(range -> new EncodedBlock(
                             range.first(),
@@ -50,7 +53,7 @@ final class BlockSplitter {
         long[] ages = new long[block.reportCount()];
         offsets[0] = block.offset();
         for (int index = 0; index < ages.length; index++) {
-            ages[index] = cursor.readReport().intervalMillis();
+            ages[index] = cursor.readIntervalMillis();
             offsets[index + 1] = cursor.getOffset();
         }
         long ageMillis = block.ageMillis();

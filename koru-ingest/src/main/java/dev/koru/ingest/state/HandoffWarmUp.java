@@ -125,6 +125,6 @@ public final class HandoffWarmUp {
         new EntryParser()
                 .parseChange(entry.setFeatureLevel(FeatureLevels.MAX_SUPPORTED).build())
                 .applyTo(state);
-        state.robots.refreshSnapshots();
+        state.robots.refreshAllSnapshots();
     }
 }

@@ -56,7 +56,7 @@ final class IncidentApplier {
                     .findFirst()
                     .ifPresent(context::setDeparture);
             RobotStatus status = robot.getStatus();
-            robot.timeline
+            robot.getTimeline()
                     .findChangeBefore(incident.getEpochMillis(), modelId -> getPriority(state, status, modelId))
                     .ifPresent(change ->
                             context.setModelId(change.getModelId()).setModelEpochSeconds(change.getEpochSeconds()));
@@ -67,7 +67,7 @@ final class IncidentApplier {
                     .or(() -> Optional.ofNullable(robot.endedSilence)
                             .filter(silence ->
                                     silence.isLeaseExpired(context.getModelId(), incident.getEpochMillis(), leaseMillis)
-                                            && !robot.timeline.isObserved(incident.getEpochMillis())))
+                                            && !robot.getTimeline().isObserved(incident.getEpochMillis())))
                     .ifPresent(silence -> context.setModelId(silence.status().getKnownGoodModelId()));
         });
         return context.build();
@@ -111,7 +111,7 @@ final class IncidentApplier {
         RobotState robot = state.robots.findOrAddRobot(incident.getRobotName());
         int slot = state.robots.useSlot(robot.id);
         long ageMillis = Math.max(0, state.epochMillis - incident.getEpochMillis());
-        Optional<Long> knownModelId = robot.timeline
+        Optional<Long> knownModelId = robot.getTimeline()
                 .findChangeBefore(incident.getEpochMillis())
                 .filter(change -> !state.hasThirdLevel() || !incident.hasFallbackModelId())
                 .map(RobotStatusPage.ModelChange::getModelId)

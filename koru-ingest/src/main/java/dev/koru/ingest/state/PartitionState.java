@@ -189,7 +189,7 @@ final class PartitionState {
             header.addAllUnwrittenSegments(pendingWrites.call());
             CodedOutputStream messages = CodedOutputStream.newInstance(output, 64 * 1024);
             messages.writeMessageNoTag(header.build());
-            rows.writeTo(messages);
+            rows.writeTo(messages, header.getFeatureLevel());
             for (RobotSnapshot robot : robotSnapshots) {
                 messages.writeMessageNoTag(robot);
             }
@@ -212,6 +212,11 @@ final class PartitionState {
 
     boolean hasSixthLevel() {
         return featureLevel >= FeatureLevels.SIXTH;
+    }
+
+    /** Returns whether blocks extend an {@link OpenReportPeriod}, instead of rewriting their robot's timeline. */
+    boolean supportsOpenReportPeriods() {
+        return featureLevel >= FeatureLevels.SEVENTH;
     }
 
     /** Takes the feature level and the wall clock of the entry that is about to be applied. */
@@ -323,8 +328,7 @@ final class PartitionState {
 
     private void recordReturn(RobotState robot) {
         if (hasThirdLevel() && robot.cohortId != RobotState.NO_COHORT) {
-            robots.getRobotForChange(robot.slot).timeline =
-                    robot.timeline.withRuns(runs -> runs.addReturn(toEpochSeconds(clockMillis)));
+            robots.getRobotForChange(robot.slot).editTimeline(runs -> runs.addReturn(toEpochSeconds(clockMillis)));
         }
     }
 

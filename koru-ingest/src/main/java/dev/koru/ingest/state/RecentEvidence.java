@@ -13,7 +13,7 @@ final class RecentEvidence {
     private static final int MAX_PERIOD_COUNT = 4;
 
     /** Reports that are further apart leave time for a restart or another model. */
-    private static final long MAX_GAP_SECONDS = 2;
+    static final long MAX_GAP_SECONDS = 2;
 
     /** The time within which the older part of a backlog follows its newer part. */
     private static final long BACKLOG_RETENTION_SECONDS = 600;

@@ -15,7 +15,6 @@ import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportCounts;
-import dev.koru.protocol.wire.RobotStatus;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -108,9 +107,7 @@ final class ReportApplier {
         }
         long timelyMillis = getMaxTimelyAge(row) - block.ageMillis();
         boolean partlyLate = timelyMillis >= 0 && timelyMillis < columns.getInt(row, ReportColumn.SPAN_MILLIS);
-        if (!partlyLate
-                && robotRows.get(slot, Field.TAIL_BOOT_ID) == columns.getLong(row, ReportColumn.BOOT_ID)
-                && robotRows.get(slot, Field.TAIL_NEXT_SEQUENCE) == block.firstSequence()) {
+        if (!partlyLate && continuesTail(row, block.firstSequence())) {
             robotRows.set(slot, Field.TAIL_NEXT_SEQUENCE, block.getLastSequence() + 1);
             storeBlock(row, block, readTotals(row));
             scoreIfRequired(row, block);
@@ -118,6 +115,11 @@ final class ReportApplier {
         }
         // A second instance lets the compiler remove the allocation of the first.
         return applyIrregularBlock(row, readBlock(row, offset), partlyLate);
+    }
+
+    private boolean continuesTail(int row, long firstSequence) {
+        return robotRows.get(slots[row], Field.TAIL_BOOT_ID) == columns.getLong(row, ReportColumn.BOOT_ID)
+                && robotRows.get(slots[row], Field.TAIL_NEXT_SEQUENCE) == firstSequence;
     }
 
     /** Applies a block that does not continue the robot's last range, or is partly late. It may have to be split, so it is decoded. */
@@ -176,17 +178,26 @@ final class ReportApplier {
     }
 
     private void scoreBlock(int row, EncodedBlock block, long bootId) {
-        RobotState robot = state.robots.getRobotForChange(slots[row]);
+        int slot = slots[row];
         long minEndMillis = findMinEndMillis(row, block, bootId);
+        RangeSet.Range wholeBlock = new RangeSet.Range(block.firstSequence(), block.getLastSequence());
         List<RangeSet.Range> ranges =
-                robot.markScored(bootId, new RangeSet.Range(block.firstSequence(), block.getLastSequence()));
+                robotRows.tryExtendScoredRange(slot, bootId, wholeBlock.first(), block.reportCount())
+                        ? List.of(wholeBlock)
+                        : state.robots.getRobotForChange(slot).markScored(bootId, wholeBlock);
+        int namesIndex = columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX);
         recorder.selectSource(
-                robot.slot,
-                robot.id,
+                slot,
+                state.robots.getRobot(slot).id,
                 batch.getModelIds(columns.getInt(row, ReportColumn.MODEL_INDEX)),
-                columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX));
-        new BacklogScorer(recorder, minEndMillis, 0)
-                .scoreRanges(block, ranges, state.clockMillis - getMillisSinceArrival(row));
+                namesIndex);
+        BacklogScorer scorer = new BacklogScorer(recorder, minEndMillis, 0);
+        long arrivalMillis = state.clockMillis - getMillisSinceArrival(row);
+        if (!block.isGap() && ranges.contains(wholeBlock)) {
+            scorer.scoreBlock(block, readTotals(row), namesIndex != 0, arrivalMillis);
+        } else {
+            scorer.scoreRanges(block, ranges, arrivalMillis);
+        }
     }
 
     /**
@@ -235,6 +246,10 @@ final class ReportApplier {
 
     /** Marks a range as stored. Returns the parts of it that are new, or null if the robot is at a limit. */
     private @Nullable List<RangeSet.Range> recordRange(int row, long first, long last) {
+        if (continuesTail(row, first)) {
+            robotRows.set(slots[row], Field.TAIL_NEXT_SEQUENCE, last + 1);
+            return List.of(new RangeSet.Range(first, last));
+        }
         RobotState robot = state.robots.getRobotForChange(slots[row]);
         BootState boot = robot.useBoot(columns.getLong(row, ReportColumn.BOOT_ID));
         if (boot == null || !robot.canStoreRange(boot, first, last)) {
@@ -280,42 +295,61 @@ final class ReportApplier {
 
     /** Statuses date the changes of a connected robot, so a prompt block with the model of the previous one adds nothing. */
     private void recordModel(int row, EncodedBlock block, BlockTotals totals, boolean late) {
+        int slot = slots[row];
         long modelId = batch.getModelIds(columns.getInt(row, ReportColumn.MODEL_INDEX));
         // The age of a block is that of its last report, which is recent even if the block spans an outage.
         long delayMillis = block.ageMillis()
                 + (state.hasFourthLevel() ? totals.spanMillis() : 0)
                 + (state.hasFifthLevel() ? getMillisSinceArrival(row) : 0);
-        if (!late
-                && (!state.hasThirdLevel()
-                        || (delayMillis <= PartitionState.MAX_DELAY_MILLIS
-                                && robotRows.get(slots[row], Field.STREAM_MODEL_ID) == modelId))) {
+        boolean addsEvidence = late
+                || (state.hasThirdLevel()
+                        && (delayMillis > PartitionState.MAX_DELAY_MILLIS
+                                || robotRows.get(slot, Field.STREAM_MODEL_ID) != modelId));
+        if (!addsEvidence && !OpenReportPeriod.isOpen(robotRows, slot)) {
             return;
         }
-        RobotState robot = state.robots.getRobot(slots[row]);
         long lastMillis = state.clockMillis - getMillisSinceArrival(row) - block.ageMillis();
         long firstMillis = lastMillis - totals.spanMillis();
-        long firstSeconds = Math.max(state.toEpochSeconds(firstMillis), findMinSeconds(row, block));
-        if (firstSeconds > state.toEpochSeconds(lastMillis)) {
+        OpenReportPeriod period = new OpenReportPeriod(
+                columns.getLong(row, ReportColumn.BOOT_ID),
+                modelId,
+                Math.max(state.toEpochSeconds(firstMillis), findMinSeconds(row, block)),
+                state.toEpochSeconds(lastMillis));
+        if (period.firstSeconds() > period.lastSeconds()) {
             return;
         }
-        ModelTimeline corrected = state.hasThirdLevel()
-                ? robot.timeline.withRuns(runs -> runs.addReports(
-                        firstSeconds,
-                        state.toEpochSeconds(lastMillis),
-                        modelId,
-                        robot.findCohortIdAt(state.toEpochMillis(firstMillis)),
-                        state.hasFifthLevel()))
-                : robot.timeline.withPastModel(firstSeconds, modelId);
-        RobotStatus status = robot.getStatus();
-        if (state.hasSixthLevel()
-                && status != null
-                && status.getRunningModelId() == modelId
-                && robotRows.isCurrentBoot(slots[row], columns.getLong(row, ReportColumn.BOOT_ID))) {
-            corrected = corrected.withRuns(runs -> runs.restoreRunningModel(
-                    state.toEpochSeconds(lastMillis), modelId, robot.findCohortIdAt(state.toEpochMillis(lastMillis))));
+        if (!state.supportsOpenReportPeriods()) {
+            rewriteTimeline(state.robots.getRobotForChange(slot), period, firstMillis, lastMillis);
+        } else if (!period.tryMergeInto(robotRows, slot, 0)
+                && addsEvidence
+                && !period.tryMergeInto(robotRows, slot, readFirstIntervalSeconds(block))) {
+            if (OpenReportPeriod.isOpen(robotRows, slot)) {
+                RobotState robot = state.robots.getRobotForChange(slot);
+                robot.setTimeline(robot.getTimeline());
+            }
+            period.writeTo(robotRows, slot);
         }
-        if (!corrected.equals(robot.timeline)) {
-            state.robots.getRobotForChange(slots[row]).timeline = corrected;
+    }
+
+    private static long readFirstIntervalSeconds(EncodedBlock block) {
+        return block.openCursor().readIntervalMillis() / 1000;
+    }
+
+    /** The rules up to feature level 6. */
+    private void rewriteTimeline(RobotState robot, OpenReportPeriod period, long firstMillis, long lastMillis) {
+        if (!state.hasThirdLevel()) {
+            robot.setTimeline(robot.getTimeline().withPastModel(period.firstSeconds(), period.modelId()));
+            return;
+        }
+        robot.editTimeline(runs -> runs.addReports(
+                period.firstSeconds(),
+                period.lastSeconds(),
+                period.modelId(),
+                robot.findCohortIdAt(state.toEpochMillis(firstMillis)),
+                state.hasFifthLevel()));
+        if (state.hasSixthLevel() && robot.isRunning(period.bootId(), period.modelId())) {
+            robot.editTimeline(runs -> runs.restoreRunningModel(
+                    period.lastSeconds(), period.modelId(), robot.findCohortIdAt(state.toEpochMillis(lastMillis))));
         }
     }
 

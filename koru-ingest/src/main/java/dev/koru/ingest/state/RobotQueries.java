@@ -255,10 +255,11 @@ public final class RobotQueries {
                 .setRobotId(robot.id)
                 .setCohortId(robot.cohortId)
                 .setDuplicated(!robot.listConcurrentStatuses().isEmpty())
-                .addAllModelChanges(query.getIncludeModelChanges() ? robot.timeline.listChanges() : List.of())
+                .addAllModelChanges(
+                        query.getIncludeModelChanges() ? robot.getTimeline().listChanges() : List.of())
                 .setConnected(robot.isConnected(state.gateways));
         if (query.getIncludeSpooledModels()) {
-            row.addAllLastEvidenceEpochSeconds(robot.timeline.listLastEvidenceSeconds());
+            row.addAllLastEvidenceEpochSeconds(robot.getTimeline().listLastEvidenceSeconds());
         }
         Optional.ofNullable(robot.getStatus()).ifPresent(row::setStatus);
         robot.getLastSeenMillis().ifPresent(millis -> row.setLastSeenAgeMillis(state.clockMillis - millis));

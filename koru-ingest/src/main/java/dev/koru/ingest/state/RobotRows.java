@@ -36,7 +36,13 @@ final class RobotRows {
         STREAM_BOOT_ID,
         STREAM_SITE_ID,
         STREAM_MODEL_ID,
-        STREAM_NAMES_NUMBER
+        STREAM_NAMES_NUMBER,
+        /** 1 if the following fields hold an {@link OpenReportPeriod}. */
+        PERIOD_OPEN,
+        PERIOD_BOOT_ID,
+        PERIOD_MODEL_ID,
+        PERIOD_FIRST_SECONDS,
+        PERIOD_LAST_SECONDS
     }
 
     /** The slot of every robot that has sent no frame yet. Its row stays empty. */
@@ -48,6 +54,8 @@ final class RobotRows {
 
     private static final Set<Field> LEVEL_2_FIELDS =
             EnumSet.of(Field.SCORED_FIRST_SEQUENCE, Field.SCORED_NEXT_SEQUENCE, Field.STREAM_NAMES_NUMBER);
+    private static final Set<Field> LEVEL_7_FIELDS =
+            EnumSet.complementOf(EnumSet.range(Field.CONNECTION, Field.STREAM_NAMES_NUMBER));
     private static final int COUNTERS_OFFSET = Field.values().length;
     private static final int ROW_LENGTH = COUNTERS_OFFSET + ReportCounters.FIELD_COUNT;
     private static final int FIELDS_PER_CACHE_LINE = 8;
@@ -63,9 +71,7 @@ final class RobotRows {
     }
 
     static RobotRows readFrom(CodedInputStream input, int lastSlot, int featureLevel) throws IOException {
-        BitSet absentFields = new BitSet();
-        LEVEL_2_FIELDS.forEach(
-                field -> absentFields.set(getIndex(NO_SLOT, field), featureLevel == FeatureLevels.FIRST));
+        BitSet absentFields = findAbsentFields(featureLevel);
         RobotRows rows = new RobotRows(lastSlot);
         for (int slot = 0; slot <= lastSlot; slot++) {
             rows.readRow(input, slot, absentFields);
@@ -79,10 +85,21 @@ final class RobotRows {
         }
     }
 
-    void writeTo(CodedOutputStream output) throws IOException {
-        for (long value : values) {
-            output.writeInt64NoTag(value);
+    void writeTo(CodedOutputStream output, int featureLevel) throws IOException {
+        BitSet absentFields = findAbsentFields(featureLevel);
+        for (int index = 0; index < values.length; index++) {
+            if (!absentFields.get(index % ROW_LENGTH)) {
+                output.writeInt64NoTag(values[index]);
+            }
         }
+    }
+
+    /** Returns the ordinals of the fields that a snapshot of {@code featureLevel} omits. */
+    private static BitSet findAbsentFields(int featureLevel) {
+        BitSet absentFields = new BitSet();
+        LEVEL_2_FIELDS.forEach(field -> absentFields.set(field.ordinal(), featureLevel == FeatureLevels.FIRST));
+        LEVEL_7_FIELDS.forEach(field -> absentFields.set(field.ordinal(), featureLevel < FeatureLevels.SEVENTH));
+        return absentFields;
     }
 
     RobotRows copyRows(int lastSlot) {
@@ -120,6 +137,15 @@ final class RobotRows {
                 && lastSequence < get(slot, Field.SCORED_NEXT_SEQUENCE);
     }
 
+    /** Marks reports as scored, and returns true, if they continue the last scored range of the current boot. */
+    boolean tryExtendScoredRange(int slot, long bootId, long firstSequence, int reportCount) {
+        boolean continuesRange = isCurrentBoot(slot, bootId) && get(slot, Field.SCORED_NEXT_SEQUENCE) == firstSequence;
+        if (continuesRange) {
+            set(slot, Field.SCORED_NEXT_SEQUENCE, firstSequence + reportCount);
+        }
+        return continuesRange;
+    }
+
     boolean isTailBoot(int slot, long bootId) {
         return get(slot, Field.TAIL_BOOT_ID) == bootId && get(slot, Field.TAIL_NEXT_SEQUENCE) != 0;
     }
@@ -140,7 +166,10 @@ final class RobotRows {
     /** Reads each cache line that a block updates. The result has no meaning. */
     long touchBlockFields(int slot) {
         int index = getIndex(slot, Field.TAIL_BOOT_ID);
-        return values[index] + values[index + FIELDS_PER_CACHE_LINE] + values[(slot + 1) * ROW_LENGTH - 1];
+        return values[index]
+                + values[index + FIELDS_PER_CACHE_LINE]
+                + values[index + 2 * FIELDS_PER_CACHE_LINE]
+                + values[(slot + 1) * ROW_LENGTH - 1];
     }
 
     private static int getIndex(int slot, Field field) {

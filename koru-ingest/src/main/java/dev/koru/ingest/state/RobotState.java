@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,6 @@ final class RobotState {
     int slot = RobotRows.NO_SLOT;
     int id = NO_ID;
     int cohortId = NO_COHORT;
-    ModelTimeline timeline = ModelTimeline.EMPTY;
     boolean hasOtherSites;
 
     /** The last silence after which the robot had left its candidate. Only queries read it, until the spool arrives, so no snapshot has it. */
@@ -78,6 +78,10 @@ final class RobotState {
     private final BooleanSupplier hasFourthLevel;
     private final List<BootState> boots = new ArrayList<>(0);
     private BootArchive archive = BootArchive.EMPTY;
+
+    /** Excludes the {@link OpenReportPeriod}. */
+    private ModelTimeline timeline = ModelTimeline.EMPTY;
+
     private @Nullable BootState currentBoot;
     private int rangeCount;
 
@@ -115,6 +119,48 @@ final class RobotState {
             mergeTail(boot.id, boot.storedSequences);
         }
         return boot;
+    }
+
+    /** Changes nothing, so a query may call it. */
+    ModelTimeline getTimeline() {
+        return OpenReportPeriod.isOpen(rows, slot) ? timeline.withRuns(this::addOpenPeriod) : timeline;
+    }
+
+    /** Replaces the result of {@link #getTimeline}. */
+    void setTimeline(ModelTimeline newTimeline) {
+        timeline = newTimeline;
+        OpenReportPeriod.clearPeriod(rows, slot);
+    }
+
+    /** Call it before the status changes. */
+    void editTimeline(Consumer<ModelRuns> edit) {
+        setTimeline(timeline.withRuns(runs -> {
+            addOpenPeriod(runs);
+            edit.accept(runs);
+        }));
+    }
+
+    private void addOpenPeriod(ModelRuns runs) {
+        if (!OpenReportPeriod.isOpen(rows, slot)) {
+            return;
+        }
+        OpenReportPeriod period = OpenReportPeriod.readFrom(rows, slot);
+        runs.addReports(
+                period.firstSeconds(),
+                period.lastSeconds(),
+                period.modelId(),
+                findCohortIdAt(period.firstSeconds() * 1000),
+                true);
+        if (isRunning(period.bootId(), period.modelId())) {
+            runs.restoreRunningModel(
+                    period.lastSeconds(), period.modelId(), findCohortIdAt(period.lastSeconds() * 1000));
+        }
+    }
+
+    /** Returns true if {@code bootId} is the current boot, and its status has {@code modelId}. */
+    boolean isRunning(long bootId, long modelId) {
+        RobotStatus status = getStatus();
+        return status != null && status.getRunningModelId() == modelId && rows.isCurrentBoot(slot, bootId);
     }
 
     /** Records that the robot leaves its current cohort. Drops surplus departures that are older than {@code maxAgeMillis}. */
@@ -291,6 +337,7 @@ final class RobotState {
         saveCurrentBoot();
         currentBoot = null;
         timeline = ModelTimeline.EMPTY;
+        OpenReportPeriod.clearPeriod(rows, slot);
         boots.forEach(boot -> boot.status = null);
         rows.set(slot, Field.CONNECTION, RobotRows.NEVER_CONNECTED);
     }

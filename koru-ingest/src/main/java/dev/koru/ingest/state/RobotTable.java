@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class RobotTable {
 
     private static final int MAX_ADOPTED_BOOT_COUNT = 8;
+    private static final int REFRESHES_PER_MILLISECOND = 8;
+    private static final long MAX_REFRESH_BURST_MILLIS = 100;
 
     final RobotRows rows;
 
@@ -28,6 +30,8 @@ final class RobotTable {
     private final List<RobotState> robotsBySlot = new ArrayList<>();
     private final List<RobotSnapshot> snapshotsBySlot = new ArrayList<>();
     private final BitSet changedSlots = new BitSet();
+    private int lastRefreshedSlot;
+    private long refreshMillis;
     private @Nullable RobotState[] robotsById = {};
     private int[] slotsById = {};
     private long lastDepartureEpochMillis = Long.MIN_VALUE;
@@ -142,7 +146,7 @@ final class RobotTable {
         if (robotsByAdoptedBoot.containsKey(bootId)) {
             return Optional.of(robotsByAdoptedBoot.get(bootId));
         }
-        refreshSnapshots();
+        refreshAllSnapshots();
         return Stream.concat(
                         siteCohortIds.stream().flatMap(cohortId -> groups.listRobots(cohortId).stream()),
                         slotsWithOtherSites.stream().mapToObj(this::getRobot))
@@ -232,15 +236,29 @@ final class RobotTable {
         return identifiedRobots;
     }
 
-    /** Runs after each entry, so that a capture does not stall for all robots that a rollout has changed. */
-    void refreshSnapshots() {
+    /**
+     * Runs after each entry, so that a capture does not stall for all robots that a rollout has changed. The rate is limited,
+     * because a backlog changes each robot many times a second.
+     */
+    void refreshSnapshots(long clockMillis) {
+        long robotCount = Math.min(clockMillis - refreshMillis, MAX_REFRESH_BURST_MILLIS) * REFRESHES_PER_MILLISECOND;
+        refreshMillis = clockMillis;
+        for (; robotCount > 0 && !changedSlots.isEmpty(); robotCount--) {
+            int nextSlot = changedSlots.nextSetBit(lastRefreshedSlot + 1);
+            lastRefreshedSlot = nextSlot < 0 ? changedSlots.nextSetBit(0) : nextSlot;
+            storeSnapshot(lastRefreshedSlot, getRobot(lastRefreshedSlot).createSnapshot());
+            changedSlots.clear(lastRefreshedSlot);
+        }
+    }
+
+    void refreshAllSnapshots() {
         changedSlots.stream().forEach(slot -> storeSnapshot(slot, getRobot(slot).createSnapshot()));
         changedSlots.clear();
     }
 
     /** Returns a snapshot for each slot. */
     List<RobotSnapshot> captureRobots() {
-        refreshSnapshots();
+        refreshAllSnapshots();
         return new ArrayList<>(snapshotsBySlot);
     }
 

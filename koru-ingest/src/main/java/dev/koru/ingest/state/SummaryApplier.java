@@ -177,7 +177,6 @@ final class SummaryApplier {
             boolean isNewBoot = boot.status == null && isLatestFrame;
             RobotStatus previousStatus = robot.getStatus();
             recordEndOfSilence(robot, change.getStatus(), getArrivalMillis(row));
-            boot.status = change.getStatus();
             if (state.hasFifthLevel()) {
                 long sendMillis = getArrivalMillis(row) - Integer.toUnsignedLong(change.getStatusDelayMillis());
                 if (isNewBoot
@@ -188,7 +187,7 @@ final class SummaryApplier {
                             .ifPresent(contactSeconds -> addFallback(
                                     robot, previousStatus, contactSeconds, state.toEpochSeconds(sendMillis)));
                 }
-                robot.timeline = robot.timeline.withRuns(runs -> runs.addOrderedStatus(
+                robot.editTimeline(runs -> runs.addOrderedStatus(
                         bootId,
                         change.getStatus(),
                         state.toEpochSeconds(sendMillis),
@@ -200,20 +199,24 @@ final class SummaryApplier {
                     addFallback(robot, change.getStatus(), stopSeconds, stopSeconds + 1);
                 }
             } else if (state.hasThirdLevel()) {
-                robot.timeline = robot.timeline.withRuns(runs -> runs.addStatus(
+                robot.editTimeline(runs -> runs.addStatus(
                         state.toEpochSeconds(getArrivalMillis(row)),
                         state.toEpochSeconds(state.clockMillis),
                         change.getStatus().getRunningModelId(),
                         robot.cohortId,
                         state.hasFourthLevel()));
             }
+            boot.status = change.getStatus();
         }
         if (isLatestFrame) {
             robot.setCurrentBoot(boot, state.clockMillis);
         }
         if (!state.hasThirdLevel() && isLatestFrame && change.hasStatus() && boot.status != null) {
-            robot.timeline = robot.timeline.withCurrentModel(
-                    state.toEpochSeconds(getArrivalMillis(row)), boot.status.getRunningModelId(), robot.cohortId);
+            robot.setTimeline(robot.getTimeline()
+                    .withCurrentModel(
+                            state.toEpochSeconds(getArrivalMillis(row)),
+                            boot.status.getRunningModelId(),
+                            robot.cohortId));
         }
         return boot;
     }
@@ -226,8 +229,7 @@ final class SummaryApplier {
     }
 
     private static void addFallback(RobotState robot, RobotStatus status, long contactSeconds, long endSeconds) {
-        robot.timeline =
-                robot.timeline.withRuns(runs -> runs.addFallback(status, contactSeconds, endSeconds, robot.cohortId));
+        robot.editTimeline(runs -> runs.addFallback(status, contactSeconds, endSeconds, robot.cohortId));
     }
 
     /** Returns the new highest sequence number of the row's boot. */
@@ -267,13 +269,10 @@ final class SummaryApplier {
             recordUnmatchedSummary(row, bootId, isFirstOfBoot);
             return true;
         }
-        if (robotRows.isCurrentBoot(slot, bootId) && robotRows.get(slot, Field.SCORED_NEXT_SEQUENCE) == first) {
-            robotRows.set(slot, Field.SCORED_NEXT_SEQUENCE, first + reportCount);
-            return true;
-        }
-        return state.robots
-                .getRobotForChange(slot)
-                .markScoredIfNew(bootId, new RangeSet.Range(first, first + reportCount - 1));
+        return robotRows.tryExtendScoredRange(slot, bootId, first, reportCount)
+                || state.robots
+                        .getRobotForChange(slot)
+                        .markScoredIfNew(bootId, new RangeSet.Range(first, first + reportCount - 1));
     }
 
     /** A summary without reports is a signal, or is from the first release. Only the latter makes hasUnmatchedSummaries true. */

@@ -10,6 +10,9 @@ import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.encoding.Compression;
 import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionEntry;
+import dev.koru.ingest.proto.RobotSnapshot;
+import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.report.ReportCodec;
 import dev.koru.protocol.wire.CriticalMetric;
 import dev.koru.protocol.wire.IncidentContext;
 import dev.koru.protocol.wire.IncidentKeyQuery;
@@ -17,8 +20,10 @@ import dev.koru.protocol.wire.IncidentPosting;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.RobotStatusQuery;
 import dev.koru.protocol.wire.StoredReport;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.assertj.core.groups.Tuple;
@@ -557,6 +562,48 @@ class ModelTimelineTest {
         sendReport(GOOD, 2, 22_000);
 
         assertThat(findIncidentModelId(30_000)).isEqualTo(GOOD);
+    }
+
+    /** A rewrite costs many times the rest of a block, so a queue would make itself longer. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "2500, 1", "9500, 1", "60000, 1", "2500, 10"})
+    void delayedBlocksExtendTheEvidenceWithoutRewritingTheTimeline(int waitMillis, int intervalSeconds)
+            throws IOException {
+        partition.clockMillis = 100_000;
+        sendDelayedBlock(1, intervalSeconds, 2500);
+        RobotSnapshot initial = readRobotSnapshot();
+
+        for (int sequence = 3; sequence < 40; sequence += 2) {
+            sendDelayedBlock(sequence, intervalSeconds, waitMillis);
+        }
+        partition.restartFromSnapshot();
+
+        assertThat(readRobotSnapshot().getModelChanges()).isEqualTo(initial.getModelChanges());
+        RobotStatusQuery query = RobotStatusQuery.newBuilder()
+                .addRobotIds(0)
+                .setLimit(1)
+                .setIncludeSpooledModels(true)
+                .build();
+        assertThat(partition.getRobots().getStatuses(query).getRobots(0).getLastEvidenceEpochSecondsList())
+                .containsExactly(1100L + 40L * intervalSeconds);
+    }
+
+    /** Sends two reports, each of which ends {@code intervalSeconds} times its sequence number after second 100. */
+    private void sendDelayedBlock(int firstSequence, int intervalSeconds, int waitMillis) {
+        long endMillis = 100_000 + 1000L * intervalSeconds * (firstSequence + 1);
+        partition.clockMillis = Math.max(partition.clockMillis, endMillis + waitMillis);
+        ReportRow.Builder frame = TestFleet.createReportFrame(0, firstSequence, 2);
+        frame.getBlockBuilder()
+                .setReports(ReportCodec.encode(
+                        Collections.nCopies(2, new HealthReport(1000 * intervalSeconds, true, 0, 0, 0, 0, 0))));
+        partition.applyReports(frame.setWaitMillis((int) (partition.clockMillis - endMillis)));
+    }
+
+    private RobotSnapshot readRobotSnapshot() throws IOException {
+        return PartitionState.readSnapshot(new ByteArrayInputStream(partition.writeSnapshot()))
+                .robots
+                .captureRobots()
+                .get(0);
     }
 
     @Test

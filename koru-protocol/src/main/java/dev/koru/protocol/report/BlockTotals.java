@@ -16,6 +16,10 @@ public record BlockTotals(
         int pickFailureCount,
         int pickAttemptCount) {
 
+    public boolean hasEvents() {
+        return (stuckCount | safetyStopCount | takeoverCount | pickFailureCount) != 0;
+    }
+
     public static BlockTotals sumBlock(ReportBlock block) {
         return sumReports(
                 new ReportCursor(

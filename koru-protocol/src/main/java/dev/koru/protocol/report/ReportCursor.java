@@ -71,6 +71,13 @@ public final class ReportCursor {
                 pickAttemptCount);
     }
 
+    /** Skips the next report, and returns its interval. */
+    public int readIntervalMillis() {
+        advanceReport();
+        skipReadings();
+        return intervalMillis;
+    }
+
     /** Like {@link #readFixedFields}, but allocates nothing. */
     public void advanceReport() {
         int flags = fields.readByte();

@@ -1,0 +1,39 @@
+# The cost of a late block
+
+## Problem
+
+At `9eedafde`, the partition threads of a fleet of 100,000 robots needed 3.4 times the CPU time per report of `7ed38c35`, and two of three
+runs never ended ([where the time goes](where-time-goes-9eedafde.md)). A block whose first report was over 2 s old decoded and encoded its robot's
+timeline twice, and then rebuilt the robot's snapshot message. The 2 s summary period of large fleets nearly used up that limit, so any queue made every block
+nine times as expensive, which lengthened the queue.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Raise the limit to 4 s | Removes the steady cost. The cliff moves to a queue of 2 s, and the overload still sustains itself: two of three slowed runs collapsed |
+| Keep each timeline decoded | Not built. 128 runs take 5 kB instead of 600 bytes, which is 300 MB in a partition of 62,500 robots, and each block still follows four pointers |
+| Reproduce the result of level 6 lazily, without a new level | Not built. The conditions under which a block only lengthens the last run depend on five rules, and a mistake would make replicas of two releases diverge |
+| **An open period in the robot's row** | Built, from feature level 7. A block extends the period if it has the same boot and model, and is adjacent in time. The period enters the timeline with the next status or another period. Queries merge it into a copy |
+
+Adjacency is by time and not by sequence number, because a spool sends its newest block first, and because consecutive reports can be hours apart.
+A prompt block still opens no period. Otherwise a wall clock that is ahead for a moment would date evidence of every robot in the future.
+
+## Each change by itself
+
+`BlockCostBenchmark` in the tests of `koru-ingest`: microseconds to apply one robot's summary and its block of 20 reports, with warm caches, on one
+AMD EPYC core. One run each.
+
+| Delivery | Rules of level 6 | Open period | Scoring from the sums, and ranges in the row |
+|---|---|---|---|
+| Prompt | | 0.72 | 0.78 |
+| 2.5 s in a queue | 6.72 | 0.77 | 0.80 |
+| 9 s, so the block is split into a late and a timely part | | 2.23 | 1.87 |
+| 12 s | | 0.82 | 0.78 |
+| 20 s, and its summary has expired | | 2.41 | 0.77 |
+| A duplicate | | 0.70 | 0.57 |
+| Prompt, with a new status | | 4.39 | 4.10 |
+
+- A block without events and named metrics is scored from the sums that the gateway computed. It was decoded three times.
+- All columns rebuild at most 8,000 robots' snapshot messages a second, and the rest at a capture. Each costs about 1.5 µs, and was paid for every irregular block.
+- The split remains more expensive, because it stores two blocks. Only a queue between 8 and 10 s long causes it.
