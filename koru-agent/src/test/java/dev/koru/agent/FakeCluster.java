@@ -49,7 +49,6 @@ public final class FakeCluster {
     public boolean acknowledging = true;
     public int summaryPeriodMillis;
     public int grantCount;
-    public final List<String> announcedGatewayNames = new ArrayList<>();
     public int helloCount;
     public int handshakeCount;
     public int acknowledgementCount;

@@ -30,6 +30,8 @@ public final class FakeGateway {
     public final List<RevertOrder> carriedOrders = new ArrayList<>();
     public boolean degraded;
     public boolean quiet;
+    public String region = "";
+    public int retryAfterMillis;
 
     private final FakeCluster cluster;
     private final List<Connection<GatewayMessage>> connections = new ArrayList<>();
@@ -60,6 +62,11 @@ public final class FakeGateway {
         return standbyConnections.size();
     }
 
+    public boolean hasStandby(String robotName) {
+        return standbyConnections.stream()
+                .anyMatch(connection -> connection.getPeerName().equals(robotName));
+    }
+
     public void rejectStandbyConnections() {
         standbyConnections.forEach(FakeGateway::rejectConnection);
     }
@@ -81,13 +88,17 @@ public final class FakeGateway {
                         .addAllRevertOrders(cluster.revertOrders)
                         .addAllSettledOrderIds(cluster.settledOrderIds)
                         .setQuiet(quiet)
+                        .setRegion(region)
                         .setDegraded(degraded))
+                .setRetryAfterMillis(retryAfterMillis)
                 .build();
     }
 
     private Acknowledgement acknowledgeFrame(ReportFrame frame) {
-        Acknowledgement.Builder acknowledgement =
-                Acknowledgement.newBuilder().setDegraded(degraded).setSummaryPeriodMillis(cluster.summaryPeriodMillis);
+        Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder()
+                .setPing(frame.getPing())
+                .setDegraded(degraded)
+                .setSummaryPeriodMillis(cluster.summaryPeriodMillis);
         if (degraded) {
             healthySinceMillis = eventLoop.getTimeMillis();
         } else if (cluster.acknowledging) {
@@ -137,6 +148,7 @@ public final class FakeGateway {
             cluster.acknowledgementCount++;
             connection.send(GatewayMessage.newBuilder()
                     .setAcknowledgement(acknowledgeFrame(frame))
+                    .setRetryAfterMillis(degraded ? retryAfterMillis : 0)
                     .build());
             scheduleHeartbeat();
         }
@@ -158,10 +170,11 @@ public final class FakeGateway {
                 scheduleHeartbeat();
                 connection.send(createUpdate(cluster.directive));
             } else if (standby) {
-                sendAcknowledgement(ReportFrame.getDefaultInstance());
+                sendAcknowledgement(ReportFrame.newBuilder()
+                        .setPing(message.getFrame().getPing())
+                        .build());
             } else if (message.hasHello()) {
                 cluster.helloCount++;
-                cluster.announcedGatewayNames.add(message.getHello().getActiveGatewayName());
                 standby = message.getHello().getStandby();
                 eventLoop.schedule(cluster.helloDelay, this::admitRobot);
             } else if (message.hasFrame()) {

@@ -5,10 +5,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.Stamps;
+import dev.koru.protocol.wire.ConfirmationResponse;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.ControllerResponse;
 import dev.koru.protocol.wire.NodeHeartbeat;
-import dev.koru.protocol.wire.OrderDelivery;
 import dev.koru.protocol.wire.PromotionReports;
 import dev.koru.protocol.wire.ResponseChunk;
 import dev.koru.protocol.wire.RevertOrder;
@@ -45,7 +45,7 @@ public final class ControllerClient {
         void onView(ClusterView view);
 
         /** Runs after {@link #onView} has delivered every decision that was committed before the request was sent. */
-        default void onConfirmation(long requestId) {}
+        default void onConfirmation(ConfirmationResponse confirmation) {}
 
         /** Runs when a replica first answers a heartbeat as the leader. Not a basis for fencing. */
         default void onNewLeader() {}
@@ -55,9 +55,6 @@ public final class ControllerClient {
 
         /** Runs, on a gateway only, each time that a replica sends an order that it has not settled. */
         default void onOrder(RevertOrder order) {}
-
-        /** Runs, on a gateway only, when a replica reports which gateways lack an order. */
-        default void onOrderDelivery(OrderDelivery delivery) {}
 
         /** Runs, on a gateway only, when the leader no longer needs {@code reports}. */
         default void onSavedPromotions(PromotionReports reports) {}
@@ -213,15 +210,13 @@ public final class ControllerClient {
                 listener.onOrder(response.getRevertOrder());
             } else if (response.hasSavedPromotionReports()) {
                 listener.onSavedPromotions(response.getSavedPromotionReports());
-            } else if (response.hasOrderDelivery()) {
-                listener.onOrderDelivery(response.getOrderDelivery());
             }
             // The survivors of a generation that a forced recovery replaced may still form a majority of their own.
             if (replicaView.stamp().getGeneration() < Math.max(1, view.stamp().getGeneration())) {
                 return;
             }
             if (response.getConfirmationResponse().getConfirmed()) {
-                listener.onConfirmation(response.getConfirmationResponse().getRequestId());
+                listener.onConfirmation(response.getConfirmationResponse());
             } else if (response.hasHeartbeat()) {
                 recordRole(response.getHeartbeat().getLeader());
             }

@@ -22,7 +22,8 @@ final class AddressLists {
             ClusterAddresses.Address.Builder address = ClusterAddresses.Address.newBuilder()
                     .setName(node.getName())
                     .setHost(node.getHost())
-                    .setBasePort(node.getBasePort());
+                    .setBasePort(node.getBasePort())
+                    .setRegion(node.getRegion());
             if (node.getGateway()) {
                 list.addGateways(address);
             }
@@ -36,6 +37,20 @@ final class AddressLists {
     ClusterAddresses getList(int siteId) {
         List<SiteCache> caches = cachesBySiteId.get(siteId);
         return caches == null ? commonList : siteLists.computeIfAbsent(siteId, absent -> addCaches(caches));
+    }
+
+    int getGatewayCount() {
+        return commonList.getGatewaysCount();
+    }
+
+    /** Returns the empty string if the gateway has no region, or is not listed. */
+    String getRegion(String gatewayName) {
+        for (ClusterAddresses.Address gateway : commonList.getGatewaysList()) {
+            if (gateway.getName().equals(gatewayName)) {
+                return gateway.getRegion();
+            }
+        }
+        return "";
     }
 
     private ClusterAddresses addCaches(List<SiteCache> caches) {

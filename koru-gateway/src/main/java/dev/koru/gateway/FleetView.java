@@ -13,7 +13,6 @@ import dev.koru.protocol.wire.RetiredRobots;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.Summary;
-import dev.koru.protocol.wire.Topology;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +37,7 @@ final class FleetView {
 
     private final ClusterView clusterView;
     private final RobotIds robotIds;
+    private final int[] robotCountsBySiteId;
     private final Set<String> revokedNames;
     private final Set<Long> settledOrderIds;
     private final List<RevertOrder> orders;
@@ -47,9 +47,13 @@ final class FleetView {
 
     private FleetView(ClusterView clusterView, List<RevertOrder> knownOrders, @Nullable FleetView previous) {
         this.clusterView = clusterView;
-        robotIds = previous != null && clusterView.fleet().equals(previous.clusterView.fleet())
-                ? previous.robotIds
-                : new RobotIds(clusterView.fleet().getRobotNamesList());
+        if (previous != null && clusterView.fleet().equals(previous.clusterView.fleet())) {
+            robotIds = previous.robotIds;
+            robotCountsBySiteId = previous.robotCountsBySiteId;
+        } else {
+            robotIds = new RobotIds(clusterView.fleet().getRobotNamesList());
+            robotCountsBySiteId = countSiteRobots(clusterView.fleet());
+        }
         revokedNames = Set.copyOf(clusterView.revocations().getRobotNamesList());
         settledOrderIds = Set.copyOf(clusterView.revocations().getSettledOrderIdsList());
         orders = knownOrders.stream()
@@ -196,12 +200,26 @@ final class FleetView {
 
     /** Returns this gateway's share of a cluster-wide rate. */
     double getGatewayShare(double rate) {
-        return rate
-                / Math.max(
-                        1,
-                        clusterView.topology().getNodesList().stream()
-                                .filter(Topology.Node::getGateway)
-                                .count());
+        return rate / getGatewayCount();
+    }
+
+    int getGatewayCount() {
+        return Math.max(1, addresses.getGatewayCount());
+    }
+
+    int getRobotCount(int siteId) {
+        return robotCountsBySiteId[siteId];
+    }
+
+    private static int[] countSiteRobots(FleetTable fleet) {
+        int[] robotCounts = new int[fleet.getSitesCount()];
+        for (int robotId = 0; robotId < fleet.getRobotCohortIdsCount(); robotId++) {
+            int cohortId = fleet.getRobotCohortIds(robotId);
+            if (cohortId >= 0) {
+                robotCounts[fleet.getCohorts(cohortId).getSiteId()]++;
+            }
+        }
+        return robotCounts;
     }
 
     Directive createDirective(int cohortId, DesiredState desired) {

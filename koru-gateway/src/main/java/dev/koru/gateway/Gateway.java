@@ -5,8 +5,8 @@ import dev.koru.cluster.ControllerClient;
 import dev.koru.cluster.NodeContext;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.Services;
+import dev.koru.protocol.wire.ConfirmationResponse;
 import dev.koru.protocol.wire.NodeHeartbeat;
-import dev.koru.protocol.wire.OrderDelivery;
 import dev.koru.protocol.wire.PromotionReports;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.runtime.Environment;
@@ -28,6 +28,7 @@ public final class Gateway {
     private final List<Shard> shards = new ArrayList<>();
     private final ControllerClient controllers;
     private final QuorumConfirmer confirmer;
+    private final IsolationDetector isolation = new IsolationDetector();
     private final EventLoop controlLoop;
     private final ViewKeeper keeper;
     private final OrderRelay relay;
@@ -53,10 +54,11 @@ public final class Gateway {
         PartitionLinks partitions =
                 new PartitionLinks(partitionId -> new PartitionLink(context, forwardLoop, partitionId, bootId));
         services = new GatewayServices(
+                context.nodeName(),
                 environment.getNetwork(),
                 confirmer,
                 relay,
-                new IsolationDetector(),
+                new GatewayHealth(confirmer, isolation, partitions),
                 partitions,
                 new SiteRateLimiter(),
                 sessions,
@@ -89,10 +91,8 @@ public final class Gateway {
         controllers.start();
         confirmer.start();
         relay.start();
-        services.isolation()
-                .start(
-                        controlLoop,
-                        () -> shards.forEach(shard -> shard.getEventLoop().execute(shard::scanSessions)));
+        isolation.start(
+                controlLoop, () -> shards.forEach(shard -> shard.getEventLoop().execute(shard::scanSessions)));
         new SuspendService(context, keeper, relay, services.sessions()).listen(controlLoop);
         modelCache.start();
 
@@ -123,7 +123,7 @@ public final class Gateway {
 
         @Override
         public void onContact() {
-            services.isolation().recordMessage();
+            isolation.recordMessage();
         }
 
         @Override
@@ -137,14 +137,13 @@ public final class Gateway {
         }
 
         @Override
-        public void onOrderDelivery(OrderDelivery delivery) {
-            shards.forEach(shard -> shard.getEventLoop().execute(() -> shard.recordDelivery(delivery)));
-        }
-
-        @Override
-        public void onConfirmation(long requestId) {
+        public void onConfirmation(ConfirmationResponse confirmation) {
+            services.health()
+                    .recordUnavailablePartitions(
+                            confirmation.getUnavailablePartitionIdsList(), controlLoop.getTimeMillis());
             confirmer.recordConfirmation();
-            shards.forEach(shard -> shard.getEventLoop().execute(() -> shard.applyConfirmation(requestId)));
+            long round = confirmation.getRequestId();
+            shards.forEach(shard -> shard.getEventLoop().execute(() -> shard.applyConfirmation(round)));
         }
 
         @Override

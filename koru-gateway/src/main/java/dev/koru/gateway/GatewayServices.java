@@ -2,15 +2,13 @@ package dev.koru.gateway;
 
 import dev.koru.runtime.Network;
 
-/**
- * The thread-safe objects that all shards share.
- *
- */
+/** The thread-safe objects that all shards share. */
 record GatewayServices(
+        String nodeName,
         Network network,
         QuorumConfirmer confirmer,
         OrderRelay relay,
-        IsolationDetector isolation,
+        GatewayHealth health,
         PartitionLinks partitions,
         SiteRateLimiter activationLimiter,
         SessionRegistry sessions,

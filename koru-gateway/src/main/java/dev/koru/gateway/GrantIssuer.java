@@ -64,10 +64,8 @@ final class GrantIssuer {
         if (isCandidate && !session.isMonitored()) {
             return createRefusal(request, GrantRefusal.Reason.REASON_NOT_MONITORED);
         }
-        double rate = view.getGatewayShare(view.getClusterView().settings().getSiteActivationsPerSecond());
         if (!request.getRunning()
-                && !services.activationLimiter()
-                        .tryAcquire(session.getPlacement().siteId(), 1, rate, 1, eventLoop.getTimeMillis())) {
+                && !tryAcquireActivation(session.getPlacement().siteId(), view)) {
             return createRefusal(request, GrantRefusal.Reason.REASON_RATE_LIMITED);
         }
         services.metrics().grants().increment();
@@ -77,6 +75,26 @@ final class GrantIssuer {
                         .setDigest(digest)
                         .setDirective(session.createDirective()))
                 .build();
+    }
+
+    /** With regions, a site's robots gather on its nearest gateways, so a gateway's share of the rate follows its share of them. */
+    private boolean tryAcquireActivation(int siteId, FleetView view) {
+        double tokenCount = view.getGatewayCount();
+        if (!view.getAddresses().getRegion(services.nodeName()).isEmpty()) {
+            tokenCount = Math.min(
+                    tokenCount,
+                    Math.max(
+                            1,
+                            (double) view.getRobotCount(siteId)
+                                    / Math.max(1, services.sessions().getActiveCount(siteId))));
+        }
+        return services.activationLimiter()
+                .tryAcquire(
+                        siteId,
+                        tokenCount,
+                        view.getClusterView().settings().getSiteActivationsPerSecond(),
+                        view.getGatewayCount(),
+                        eventLoop.getTimeMillis());
     }
 
     private static GatewayMessage createRefusal(GrantRequest request, GrantRefusal.Reason reason) {

@@ -18,7 +18,11 @@ final class PartitionLinks {
 
     /** Does not read the inventory, from which a restore can remove the site of a spooled block. */
     PartitionLink getSiteLink(int siteId) {
-        return links.get(SitePartitions.getPartitionId(siteId, partitionCount));
+        return links.get(getPartitionId(siteId));
+    }
+
+    int getPartitionId(int siteId) {
+        return SitePartitions.getPartitionId(siteId, partitionCount);
     }
 
     void applyTopology(Topology topology, long generation) {

@@ -7,6 +7,7 @@ import dev.koru.protocol.report.FrameDecoder;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Acknowledgement;
+import dev.koru.protocol.wire.DegradationReason;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.GatewayMessage;
@@ -39,8 +40,6 @@ final class RobotSession {
     /** A connection that closes within this time after a fault of the cluster is attributed to that fault. */
     private static final long FAULT_WINDOW_MILLIS = IDLE_TIMEOUT_MILLIS + 2000;
 
-    private static final int MAX_GATEWAY_NAME_LENGTH = 255;
-
     private final Connection<GatewayMessage> connection;
     private final Shard shard;
     private final DirectiveTracker directives;
@@ -62,7 +61,6 @@ final class RobotSession {
     private long receiveTimeMillis;
     private boolean superseded;
     private boolean standby;
-    private String activeGatewayName = "";
 
     RobotSession(Connection<GatewayMessage> connection, Shard shard, FleetView.Placement placement, Hello hello) {
         this.connection = connection;
@@ -101,11 +99,6 @@ final class RobotSession {
         return standby;
     }
 
-    /** Returns the other gateway of a standby's robot as of its last Hello, or the empty string. */
-    String getActiveGatewayName() {
-        return activeGatewayName;
-    }
-
     /** Returns whether the robot has reported that it has no known-good model. */
     boolean isOutOfService() {
         return outOfService;
@@ -127,21 +120,17 @@ final class RobotSession {
 
     /** Answers the first Hello, or one that switches between the active and the standby mode. */
     void acceptHello(Hello hello, long nowMillis) {
-        HealthReport.checkRange(
-                "the length of active_gateway_name",
-                hello.getActiveGatewayName().length(),
-                MAX_GATEWAY_NAME_LENGTH);
-        activeGatewayName = hello.getActiveGatewayName();
         decoder = new FrameDecoder(nowMillis
                 - (hello.hasSessionMillis() ? decoder.getTransitMillis(hello.getSessionMillis(), nowMillis) : 0));
         sendTimeMillis = nowMillis;
         receiveTimeMillis = nowMillis;
+        boolean demoted = !standby && hello.getStandby();
         if (standby && !hello.getStandby()) {
             // This Hello and the frames behind it may have waited in the socket during a pause that has just ended.
             pauseCutoffMillis = nowMillis - RobotLimits.SILENCE_TIMEOUT_MILLIS;
             standby = false;
             shard.getServices().sessions().recordModeChange(this);
-        } else if (!standby && hello.getStandby()) {
+        } else if (demoted) {
             standby = true;
             shard.getServices().sessions().recordModeChange(this);
             shard.getGrantIssuer().removeRequest(this);
@@ -151,7 +140,9 @@ final class RobotSession {
         acceptPromotion(hello);
         acceptOrders(hello.getHeldOrdersList());
         awaitedStamp = shard.getView().isOlderThan(hello.getHighestStamp()) ? hello.getHighestStamp() : null;
-        sendDirective();
+        // The Hello that makes a connection the standby follows one that has already reserved a slot.
+        int retryAfterMillis = demoted ? 0 : shard.getDialPacer().reserveSlotMillis();
+        sendUpdate(directives.takeUpdate(shard.getView(), placement), retryAfterMillis);
     }
 
     /** Throws {@link IllegalArgumentException} if {@code received} is invalid. */
@@ -182,7 +173,7 @@ final class RobotSession {
                 || (acknowledgesOnRequest
                         ? frame.getAcknowledgementRequested()
                         : forwarder.isAcknowledgementPending())) {
-            sendAcknowledgement(nowMillis);
+            sendAcknowledgement(nowMillis, frame.getPing());
         }
     }
 
@@ -200,7 +191,7 @@ final class RobotSession {
     boolean sendWithdrawal() {
         DirectiveUpdate.Builder update = directives.takeWithdrawal(shard.getView(), placement);
         if (update != null) {
-            sendUpdate(update);
+            sendUpdate(update, 0);
             // The first robots revert while the shard still writes to the others.
             connection.flush();
         }
@@ -227,22 +218,38 @@ final class RobotSession {
     }
 
     private void sendDirective() {
-        sendUpdate(directives.takeUpdate(shard.getView(), placement));
+        sendUpdate(directives.takeUpdate(shard.getView(), placement), 0);
     }
 
-    private void sendUpdate(DirectiveUpdate.Builder update) {
+    private void sendUpdate(DirectiveUpdate.Builder update, int retryAfterMillis) {
         directiveOutdated = false;
         if (isOpen()) {
-            sentDegraded = isDegraded(getEventLoop().getTimeMillis());
+            DegradationReason reason = findDegradation(getEventLoop().getTimeMillis());
+            sentDegraded = canOtherGatewayHelp(reason);
+            if (update.hasDirective()) {
+                update.setRegion(shard.getRegion());
+            }
             send(GatewayMessage.newBuilder()
-                    .setDirectiveUpdate(update.setDegraded(sentDegraded).setQuiet(shard.isQuiet()))
+                    .setDirectiveUpdate(update.setDegraded(sentDegraded)
+                            .setDegradationReason(reason)
+                            .setQuiet(shard.getDialPacer().isQuiet()))
+                    .setRetryAfterMillis(Math.max(retryAfterMillis, getSearchDelayMillis()))
                     .build());
         }
     }
 
+    private int getSearchDelayMillis() {
+        return sentDegraded ? shard.getDialPacer().getSearchDelayMillis(placement.robotId()) : 0;
+    }
+
     void sendAcknowledgement(long nowMillis) {
+        sendAcknowledgement(nowMillis, 0);
+    }
+
+    private void sendAcknowledgement(long nowMillis, int ping) {
         sendOutdatedDirective();
-        sentDegraded = isDegraded(nowMillis);
+        DegradationReason reason = findDegradation(nowMillis);
+        sentDegraded = canOtherGatewayHelp(reason);
         Acknowledgement.Builder acknowledgement = forwarder
                 .drainAcknowledgement(nowMillis)
                 .setLeaseNonce(forwarder.getLease().takeRenewal(shard.getConfirmedRound()))
@@ -250,9 +257,13 @@ final class RobotSession {
                 .setLeaseRolloutId(directives.getCanaryRolloutId())
                 .setSummaryPeriodMillis(shard.getView().getSummaryPeriodMillis())
                 .setHealthySeconds((int) (getHealthyMillis(nowMillis) / 1000))
+                .setPing(ping)
+                .setDegradationReason(reason)
                 .setDegraded(sentDegraded);
-        GatewayMessage message =
-                GatewayMessage.newBuilder().setAcknowledgement(acknowledgement).build();
+        GatewayMessage message = GatewayMessage.newBuilder()
+                .setAcknowledgement(acknowledgement)
+                .setRetryAfterMillis(standby ? 0 : getSearchDelayMillis())
+                .build();
         for (SequenceRange range : message.getAcknowledgement().getRangesList()) {
             shard.getServices().metrics().acknowledgedReports().increment(range.getReportCount());
         }
@@ -317,11 +328,19 @@ final class RobotSession {
     }
 
     private boolean isDegraded(long nowMillis) {
+        return canOtherGatewayHelp(findDegradation(nowMillis));
+    }
+
+    private DegradationReason findDegradation(long nowMillis) {
         return hasEarlierGeneration()
-                || !shard.getServices().confirmer().hasMajority()
-                || !forwarder.getPartition().isHealthy(nowMillis)
-                || (shard.getServices().isolation().isIsolated()
-                        && forwarder.getPartition().isSilent(nowMillis));
+                ? DegradationReason.DEGRADATION_REASON_SUPERSEDED
+                : shard.getServices().health().findDegradation(placement.siteId(), nowMillis);
+    }
+
+    /** Only then is a robot told {@code degraded}, on which every agent dials other gateways. */
+    private static boolean canOtherGatewayHelp(DegradationReason reason) {
+        return reason != DegradationReason.DEGRADATION_REASON_NONE
+                && reason != DegradationReason.DEGRADATION_REASON_PARTITION_UNAVAILABLE;
     }
 
     private long getHealthyMillis(long nowMillis) {

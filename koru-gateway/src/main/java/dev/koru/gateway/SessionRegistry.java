@@ -11,6 +11,7 @@ final class SessionRegistry {
     private final Map<String, RobotSession> sessionsByRobotName = new ConcurrentHashMap<>();
     private final AtomicInteger activeCount = new AtomicInteger();
     private final AtomicInteger standbyCount = new AtomicInteger();
+    private final Map<Integer, Integer> activeCountsBySiteId = new ConcurrentHashMap<>();
     private final UnlistedRobotTracker unlistedRobots = new UnlistedRobotTracker();
 
     UnlistedRobotTracker getUnlistedRobots() {
@@ -21,11 +22,13 @@ final class SessionRegistry {
     @Nullable
     RobotSession addSession(RobotSession session) {
         getCounter(session).incrementAndGet();
+        addToSite(session, session.isStandby() ? 0 : 1);
         return sessionsByRobotName.put(session.getRobotName(), session);
     }
 
     void removeSession(RobotSession session) {
         getCounter(session).decrementAndGet();
+        addToSite(session, session.isStandby() ? 0 : -1);
         sessionsByRobotName.remove(session.getRobotName(), session);
     }
 
@@ -33,6 +36,7 @@ final class SessionRegistry {
     void recordModeChange(RobotSession session) {
         (session.isStandby() ? activeCount : standbyCount).decrementAndGet();
         getCounter(session).incrementAndGet();
+        addToSite(session, session.isStandby() ? -1 : 1);
     }
 
     /** Returns a live view of the names of the robots with an active or standby session. */
@@ -44,8 +48,16 @@ final class SessionRegistry {
         return activeCount.get();
     }
 
+    int getActiveCount(int siteId) {
+        return activeCountsBySiteId.getOrDefault(siteId, 0);
+    }
+
     int getStandbyCount() {
         return standbyCount.get();
+    }
+
+    private void addToSite(RobotSession session, int increment) {
+        activeCountsBySiteId.merge(session.getPlacement().siteId(), increment, Integer::sum);
     }
 
     private AtomicInteger getCounter(RobotSession session) {

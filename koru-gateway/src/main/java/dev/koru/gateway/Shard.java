@@ -1,8 +1,6 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.TokenBucket;
-import dev.koru.protocol.wire.OrderDelivery;
-import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.PauseDetector;
 import java.time.Duration;
@@ -20,18 +18,20 @@ final class Shard {
      */
     private static final int MAX_DIRECTIVE_BURST = 500;
 
-    /** Less than a tenth of the handshakes that one thread can do. */
-    private static final int MAX_QUIET_SESSIONS_PER_SECOND = 50;
+    /** Directives that revert nothing wait, so that they do not compete with a burst of withdrawals for queues and processors. */
+    private static final double CHANGE_DELAY_MILLIS_PER_WITHDRAWAL = 0.2;
+
+    private static final long MAX_CHANGE_DELAY_MILLIS = 400;
 
     private final EventLoop eventLoop;
     private final GatewayServices services;
     private final Set<RobotSession> sessions = new LinkedHashSet<>();
     private final GrantIssuer grantIssuer;
     private final PauseDetector pauseDetector;
-    private final StandbyDelay standbyDelay;
+    private final DeadlineTimer remainingChangesTimer;
+    private final DialPacer dialPacer;
     private volatile FleetView view = FleetView.EMPTY;
-    private final TokenBucket quietSessions;
-    private boolean quiet;
+    private String region = "";
     private long confirmedRound;
     private long majorityLossMillis;
 
@@ -40,9 +40,8 @@ final class Shard {
         this.services = services;
         this.grantIssuer = new GrantIssuer(eventLoop, services);
         this.pauseDetector = new PauseDetector(eventLoop);
-        this.standbyDelay = new StandbyDelay(eventLoop, this::sendStandbyWithdrawals, this::sendRemainingChanges);
-        this.quietSessions = new TokenBucket(
-                MAX_QUIET_SESSIONS_PER_SECOND, MAX_QUIET_SESSIONS_PER_SECOND, eventLoop.getTimeMillis());
+        this.remainingChangesTimer = new DeadlineTimer(eventLoop, this::sendRemainingChanges);
+        this.dialPacer = new DialPacer(eventLoop);
         this.majorityLossMillis = eventLoop.getTimeMillis();
         eventLoop.scheduleRepeating(SCAN_PERIOD, this::scanSessions);
     }
@@ -68,6 +67,10 @@ final class Shard {
         return view;
     }
 
+    String getRegion() {
+        return region;
+    }
+
     long getConfirmedRound() {
         return confirmedRound;
     }
@@ -77,13 +80,12 @@ final class Shard {
         return Math.min(pauseDetector.getUninterruptedMillis(), nowMillis - majorityLossMillis);
     }
 
-    /** Returns whether few sessions opened shortly before the latest one. */
-    boolean isQuiet() {
-        return quiet;
+    DialPacer getDialPacer() {
+        return dialPacer;
     }
 
     void addSession(RobotSession session) {
-        quiet = quietSessions.tryAcquire(1, eventLoop.getTimeMillis());
+        dialPacer.recordHandshake();
         sessions.add(session);
         RobotSession previous = services.sessions().addSession(session);
         if (previous != null) {
@@ -106,12 +108,8 @@ final class Shard {
         }
         boolean robotsChanged = !next.hasSameRobots(view);
         boolean directivesChanged = !next.hasSameDirectives(view);
-        for (RevertOrder order : next.getOrders()) {
-            if (!view.knowsOrder(order.getOrderId())) {
-                standbyDelay.addOrder(order.getOrderId());
-            }
-        }
         view = next;
+        region = next.getAddresses().getRegion(services.nodeName());
         if (robotsChanged) {
             sessions.forEach(RobotSession::refreshPlacement);
         }
@@ -120,11 +118,16 @@ final class Shard {
         }
     }
 
+    /** Each robot gets a withdrawal on both connections, so one lost packet or failed gateway delays no revert. */
     private void sendChangedDirectives() {
         long startNanos = eventLoop.getNanoTime();
         int withdrawalCount = sendWithdrawals(false);
         services.metrics().fanOut().record(eventLoop.getNanoTime() - startNanos, TimeUnit.NANOSECONDS);
-        standbyDelay.startDelay(withdrawalCount);
+        withdrawalCount += sendWithdrawals(true);
+        if (!remainingChangesTimer.isPending()) {
+            remainingChangesTimer.setDelay(
+                    Math.min(MAX_CHANGE_DELAY_MILLIS, (long) (CHANGE_DELAY_MILLIS_PER_WITHDRAWAL * withdrawalCount)));
+        }
     }
 
     private int sendWithdrawals(boolean standby) {
@@ -137,18 +140,7 @@ final class Shard {
         return withdrawalCount;
     }
 
-    /** Serves the standbys whose active gateway is unknown or in {@code gatewayNames}. */
-    private void sendStandbyWithdrawals(Set<String> gatewayNames) {
-        for (RobotSession session : sessions) {
-            String activeName = session.getActiveGatewayName();
-            if (session.isStandby() && (activeName.isEmpty() || gatewayNames.contains(activeName))) {
-                session.sendWithdrawal();
-            }
-        }
-    }
-
     private void sendRemainingChanges() {
-        sendWithdrawals(true);
         double remainingCount = view.getGatewayShare(MAX_DIRECTIVE_BURST);
         for (RobotSession session : sessions) {
             session.checkDirective();
@@ -156,10 +148,6 @@ final class Shard {
                 session.sendOutdatedDirective();
             }
         }
-    }
-
-    void recordDelivery(OrderDelivery delivery) {
-        standbyDelay.recordDelivery(delivery);
     }
 
     void applyConfirmation(long round) {
@@ -173,8 +161,11 @@ final class Shard {
             majorityLossMillis = nowMillis;
             grantIssuer.refuseRequests();
         }
+        int activeCount = 0;
         for (RobotSession session : sessions) {
             session.checkTimers(nowMillis);
+            activeCount += session.isStandby() ? 0 : 1;
         }
+        dialPacer.setActiveCount(activeCount);
     }
 }

@@ -11,7 +11,7 @@ final class SiteRateLimiter {
 
     /** A {@code tokensPerSecond} of 0 means unlimited. The burst is one second's tokens, and at least {@code minimumBurst}. */
     synchronized boolean tryAcquire(
-            int siteId, int tokenCount, double tokensPerSecond, int minimumBurst, long nowMillis) {
+            int siteId, double tokenCount, double tokensPerSecond, int minimumBurst, long nowMillis) {
         if (tokensPerSecond != bucketRate) {
             bucketRate = tokensPerSecond;
             buckets.clear();

@@ -25,7 +25,6 @@ import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.MonitoredRollouts;
-import dev.koru.protocol.wire.OrderDelivery;
 import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RevertOrder;
@@ -79,6 +78,7 @@ final class GatewayFixture {
     final Simulation simulation = new Simulation(1);
     final List<ControllerRequest> controllerRequests = new ArrayList<>();
     final List<IngestRequest> ingestRequests = new ArrayList<>();
+    List<Integer> unavailablePartitionIds = List.of();
     boolean hasMajority = true;
     boolean gateReachable = true;
     boolean bulkLaneStopped;
@@ -203,7 +203,8 @@ final class GatewayFixture {
         subscriber.send(ControllerResponse.newBuilder()
                 .setConfirmationResponse(ConfirmationResponse.newBuilder()
                         .setRequestId(requestId)
-                        .setConfirmed(true))
+                        .setConfirmed(true)
+                        .addAllUnavailablePartitionIds(unavailablePartitionIds))
                 .build());
     }
 
@@ -232,14 +233,6 @@ final class GatewayFixture {
     void sendFromController(RevertOrder order) {
         subscriber.send(ControllerResponse.newBuilder().setRevertOrder(order).build());
         runForMillis(50);
-    }
-
-    void reportDelivery(RevertOrder order, String... missingGatewayNames) {
-        subscriber.send(ControllerResponse.newBuilder()
-                .setOrderDelivery(OrderDelivery.newBuilder()
-                        .setOrderId(order.getOrderId())
-                        .addAllMissingGatewayNames(List.of(missingGatewayNames)))
-                .build());
     }
 
     /** Connects a robot with the current agent. */

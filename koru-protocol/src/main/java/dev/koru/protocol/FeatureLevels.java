@@ -57,4 +57,9 @@ public final class FeatureLevels {
     public static boolean hasSixthLevel(ClusterSettings settings) {
         return getCommittedLevel(settings) >= SIXTH;
     }
+
+    /** Returns whether a quorum confirmation lists the partitions that are down or slow. */
+    public static boolean reportsUnavailablePartitions(ClusterSettings settings) {
+        return getCommittedLevel(settings) >= SEVENTH;
+    }
 }

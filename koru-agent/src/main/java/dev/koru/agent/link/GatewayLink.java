@@ -1,8 +1,10 @@
 package dev.koru.agent.link;
 
+import static dev.koru.agent.link.GatewayPlanner.REBALANCE_DELAY_MILLIS;
 import static dev.koru.protocol.report.RobotLimits.SILENCE_TIMEOUT_MILLIS;
 
 import dev.koru.protocol.RevertOrders;
+import dev.koru.protocol.TokenBucket;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.GrantRequest;
@@ -28,7 +30,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The standby replaces a closed connection at once, and a late or degraded one if it answers that it is healthy. A late
  * gateway becomes the standby, so a false suspicion costs no handshake. A robot without a healthy gateway overlaps its
- * connection attempts, as in RFC 8305. Confined to the agent's event loop.
+ * connection attempts, as in RFC 8305. A dial that can wait follows the gateway's retry time. {@link GatewayPlanner} selects
+ * the addresses. Confined to the agent's event loop.
  */
 public final class GatewayLink {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayLink.class);
@@ -41,13 +44,18 @@ public final class GatewayLink {
     private static final long PROBE_JITTER_MILLIS = 500;
     private static final long PROBE_BACKOFF_MILLIS = 5000;
     private static final long MAX_PROBE_BACKOFF_MILLIS = 10_000;
-    private static final long REBALANCE_DELAY_MILLIS = 600_000;
     private static final long STANDBY_DELAY_MILLIS = 2000;
 
     /** A slow handshake means that other robots are waiting for their first connection, so the standby waits longer. */
     private static final int STANDBY_DELAY_PER_CONNECT_TIME = 5;
 
     private static final long MAX_STANDBY_DELAY_MILLIS = 10_000;
+
+    /** Late answers usually mean an overloaded gateway or uplink, which each further handshake would load more. */
+    private static final double LATE_DIALS_PER_SECOND = 1.0 / 60;
+
+    private static final int MAX_LATE_DIAL_BURST = 2;
+    private static final long MAX_RETRY_AFTER_MILLIS = 300_000;
 
     /** Receives the link's events. */
     public interface Listener {
@@ -79,7 +87,14 @@ public final class GatewayLink {
     private final Listener listener;
     private final GatewayRotation rotation;
     private final GatewaySearch search;
+    private final RegionTable regions;
+    private final GatewayPlanner planner;
+    private final TokenBucket lateDialLimit;
     private final DeadlineTimer connectTimer;
+
+    /** Follows {@link #connectTimer}, and ends at the retry time that was current when that expired. */
+    private final DeadlineTimer retryTimer;
+
     private final ResponseTimeout responseTimeout = new ResponseTimeout();
     private final SessionOwner sessionOwner = new SessionOwner();
     private final List<GatewaySession> attempts = new ArrayList<>(1);
@@ -91,7 +106,9 @@ public final class GatewayLink {
     private int aliasAttemptCount;
 
     private long standbyDelayMillis;
-    private boolean rebalancing;
+    private long retryTimeMillis = Long.MIN_VALUE;
+    private GatewayPlanner.@Nullable Action plannedAction;
+    private boolean swapRequested;
     private long addressListId;
     private String lastRejection = "";
     private String lastFailure = "";
@@ -104,8 +121,12 @@ public final class GatewayLink {
         this.source = source;
         this.listener = listener;
         rotation = new GatewayRotation(random.nextLong());
-        search = new GatewaySearch(rotation);
-        connectTimer = new DeadlineTimer(eventLoop, this::startAttempt);
+        search = new GatewaySearch(eventLoop, rotation);
+        regions = new RegionTable(eventLoop);
+        planner = new GatewayPlanner(eventLoop, random, rotation, regions);
+        lateDialLimit = new TokenBucket(LATE_DIALS_PER_SECOND, MAX_LATE_DIAL_BURST, eventLoop.getTimeMillis());
+        connectTimer = new DeadlineTimer(eventLoop, this::runPlannedAction);
+        retryTimer = new DeadlineTimer(eventLoop, this::startAttempt);
     }
 
     public void start() {
@@ -120,6 +141,7 @@ public final class GatewayLink {
 
     public void stop() {
         connectTimer.cancel();
+        retryTimer.cancel();
         streamSessions().forEach(GatewaySession::close);
         attempts.clear();
         standby = null;
@@ -156,28 +178,63 @@ public final class GatewayLink {
                             ? "no gateway is reachable" + lastFailure
                             : "the gateway refuses the robot: " + lastRejection);
         }
-        return active.isHealthy()
-                ? Optional.empty()
-                : Optional.of("the gateway answers late, or does not reach the controllers or the gate");
+        if (active.isOverdue()) {
+            return Optional.of("the gateway answers late");
+        }
+        return switch (active.getDegradationReason()) {
+            case DEGRADATION_REASON_NO_MAJORITY -> Optional.of("the gateway reaches no majority of the controllers");
+            case DEGRADATION_REASON_PARTITION_UNREACHABLE ->
+                Optional.of("the gateway does not reach the robot's report partition");
+            case DEGRADATION_REASON_PARTITION_UNAVAILABLE -> Optional.of("the robot's report partition is unavailable");
+            default ->
+                active.isHealthy()
+                        ? Optional.empty()
+                        : Optional.of("the gateway is outdated, or does not reach the controllers or the gate");
+        };
     }
 
     private Stream<GatewaySession> streamSessions() {
         return Stream.concat(attempts.stream(), Stream.concat(Stream.ofNullable(active), Stream.ofNullable(standby)));
     }
 
-    private void startAttempt() {
-        Optional<NodeAddress> nextAddress = hasDegradedGateway()
-                ? search.takeNextAddress(this::isWorthAnAttempt)
-                : rotation.takeNextAddress(this::isWorthAnAttempt);
-        nextAddress.ifPresent(address -> {
-            if (standby != null && standby.getAddress().equals(address) && !mayLeadToHealthyGateway(address)) {
-                rebalancing = true;
-                standby.requestHealth();
+    private void runPlannedAction() {
+        if (standby != null && plannedAction != null && plannedAction != GatewayPlanner.Action.DIAL) {
+            if (plannedAction == GatewayPlanner.Action.DISCARD_MEASUREMENTS) {
+                planner.discardMeasurements();
             } else {
-                attempts.add(new GatewaySession(eventLoop, network, address, responseTimeout, sessionOwner));
+                swapRequested = plannedAction == GatewayPlanner.Action.SWAP;
+                standby.requestHealth();
             }
-        });
+            scheduleNextAttempt();
+        } else if (hasHealthyGateway()) {
+            retryTimer.setDeadline(Math.max(eventLoop.getTimeMillis(), retryTimeMillis));
+        } else if (hasDegradedGateway() && standby != null) {
+            retryTimer.setDeadline(search.getNextDialTimeMillis());
+        } else {
+            startAttempt();
+        }
+    }
+
+    private void startAttempt() {
+        selectAddress()
+                .ifPresent(address ->
+                        attempts.add(new GatewaySession(eventLoop, network, address, responseTimeout, sessionOwner)));
         scheduleNextAttempt();
+    }
+
+    private Optional<NodeAddress> selectAddress() {
+        List<NodeAddress> usedAddresses =
+                streamSessions().map(GatewaySession::getAddress).toList();
+        if (hasDegradedGateway()) {
+            return search.takeNextAddress(
+                    this::isWorthAnAttempt, address -> planner.isInOtherRegion(address, usedAddresses));
+        }
+        if (active != null && active.isOverdue() && !lateDialLimit.tryAcquire(1, eventLoop.getTimeMillis())) {
+            return Optional.empty();
+        }
+        return active != null && standby != null && active.isHealthy()
+                ? planner.takeBetterAddress(active.getAddress(), standby.getAddress())
+                : planner.takeReplacementAddress(this::isWorthAnAttempt, usedAddresses);
     }
 
     /** The only address can be a load balancer, which leads to another gateway when the active one has failed. */
@@ -188,9 +245,7 @@ public final class GatewayLink {
         if (rotation.getAddressCount() == 1) {
             return standby == null;
         }
-        return streamSessions()
-                .noneMatch(session ->
-                        session.getAddress().equals(address) && (session != standby || !hasHealthyGateway()));
+        return streamSessions().noneMatch(session -> session.getAddress().equals(address));
     }
 
     /** A robot whose few configured addresses are all connected can be behind load balancers, and reach nothing else. */
@@ -217,6 +272,8 @@ public final class GatewayLink {
 
     private void scheduleNextAttempt() {
         connectTimer.cancel();
+        retryTimer.cancel();
+        plannedAction = null;
         if (hasDegradedGateway() && search.isPassInProgress()) {
             if (attempts.isEmpty()) {
                 connectTimer.setDelay(random.nextLong(FAILOVER_JITTER_MILLIS));
@@ -237,15 +294,17 @@ public final class GatewayLink {
             connectTimer.setDelay(random.nextLong(responseTimeout.getTimeoutMillis() / 2));
         } else if (active.isOverdue()) {
             // A standby that is going to answer has done so by then, and so has a gateway that lost one packet.
-            scheduleWithJitter(Math.max(responseTimeout.getTimeoutMillis(), getBackoffMillis(failedAttemptCount - 1)));
+            scheduleWithJitter(Math.max(
+                    responseTimeout.getTimeoutMillis() + (standby == null ? 0 : standby.getShortestRoundTripMillis()),
+                    getBackoffMillis(failedAttemptCount - 1)));
         } else if (!active.isHealthy()) {
             scheduleWithJitter(getBackoffMillis(standby == null ? failedAttemptCount : failedAttemptCount + 1));
         } else if (standby == null) {
             scheduleWithJitter(Math.max(standbyDelayMillis, getBackoffMillis(failedAttemptCount)));
-        } else if (!isPreferred(active)) {
-            // Returning to the first choice spreads the fleet evenly again after a gateway restart.
-            rotation.restartAtPreferredAddress();
-            scheduleWithJitter(REBALANCE_DELAY_MILLIS);
+        } else {
+            GatewayPlanner.Step step = planner.planStep(active.getAddress(), standby.getAddress(), standby.isHealthy());
+            plannedAction = step.action();
+            connectTimer.setDeadline(step.timeMillis());
         }
     }
 
@@ -261,27 +320,26 @@ public final class GatewayLink {
         return Math.min(PROBE_BACKOFF_MILLIS * attemptCount, MAX_PROBE_BACKOFF_MILLIS);
     }
 
-    private boolean isPreferred(GatewaySession session) {
-        return session.getAddress().equals(rotation.getPreferredAddress());
-    }
-
     private void sendHello(GatewaySession session, boolean asStandby) {
         session.sendHello(
-                listener.createHello()
-                        .setStandby(asStandby)
-                        .setActiveGatewayName(asStandby && active != null ? active.getGatewayName() : "")
-                        .setAddressListId(addressListId),
+                listener.createHello().setStandby(asStandby).setAddressListId(addressListId),
                 listener.listHeldOrders());
     }
 
     private void onFirstDirective(GatewaySession session, boolean quiet) {
         aliasAttemptCount = 0;
         search.recordResponse(quiet);
+        planner.recordSuccessfulAttempt();
+        if (active == null) {
+            // The failures before a robot's first connection were probably those of its own network.
+            regions.clearExclusions();
+        }
         standbyDelayMillis = Math.min(
                 MAX_STANDBY_DELAY_MILLIS,
                 STANDBY_DELAY_MILLIS + (quiet ? 0 : STANDBY_DELAY_PER_CONNECT_TIME * session.getAgeMillis()));
         if (active == null
-                || (session.isHealthy() && (!active.isHealthy() || (isPreferred(session) && !isPreferred(active))))) {
+                || (session.isHealthy()
+                        && (!active.isHealthy() || planner.isBetter(session.getAddress(), active.getAddress())))) {
             activateSession(session);
         } else {
             replaceStandby(session);
@@ -310,12 +368,18 @@ public final class GatewayLink {
         if (session == standby) {
             standby = null;
         }
+        if (previous != null && !previous.isHealthy()) {
+            planner.recordFailover();
+        }
         if (previous != null
                 && previous.isOpen()
-                && standby == null
+                && (standby == null || regions.isSameRegion(standby.getAddress(), session.getAddress()))
                 && (previous.isOverdue() || previous.isHealthy())) {
             replaceStandby(previous);
         } else if (previous != null) {
+            if (!previous.isHealthy()) {
+                planner.recordLostConnection(previous.getAddress());
+            }
             previous.close();
         }
         if (session.isStandby()) {
@@ -335,9 +399,12 @@ public final class GatewayLink {
     }
 
     private void onRejection(GatewaySession session, String rejection) {
-        if (session == standby) {
-            // The gateway has too few sockets, which an early retry would not change.
-            standbyDelayMillis = REBALANCE_DELAY_MILLIS;
+        if (session == standby && active != null) {
+            // The gateway has too few sockets, which an early retry in its region would not change.
+            regions.excludeRegion(session.getAddress(), REBALANCE_DELAY_MILLIS);
+            if (!planner.hasOtherRegion(active.getAddress())) {
+                standbyDelayMillis = REBALANCE_DELAY_MILLIS;
+            }
         }
         if (!rejection.equals(lastRejection)) {
             lastRejection = rejection;
@@ -348,6 +415,7 @@ public final class GatewayLink {
 
     private void onActiveClosed(GatewaySession session) {
         rotation.continueAfter(session.getAddress());
+        planner.recordLostConnection(session.getAddress());
         if (standby != null) {
             activateSession(standby);
             // The standby can be degraded, so the next attempt has no backoff.
@@ -361,6 +429,7 @@ public final class GatewayLink {
     }
 
     private void onAttemptFailed(GatewaySession session, String reason) {
+        planner.recordFailedAttempt(session.getAddress());
         // A timeout has already spaced the attempts, so it adds no backoff.
         failedAttemptCount += session.hasTimedOut() && active != null ? 0 : 1;
         lastFailure = "; the last error, from " + session.getAddress().host() + ", was: " + reason;
@@ -396,8 +465,15 @@ public final class GatewayLink {
                 onRejection(session, message.getRejection());
                 return;
             }
+            long retryAfterMillis =
+                    Math.min(Integer.toUnsignedLong(message.getRetryAfterMillis()), MAX_RETRY_AFTER_MILLIS);
+            if (session.isHealthy()) {
+                retryTimeMillis = Math.max(retryTimeMillis, eventLoop.getTimeMillis() + retryAfterMillis);
+            } else if (session == active) {
+                search.setDialPeriodMillis(retryAfterMillis);
+            }
             if (message.hasDirectiveUpdate()) {
-                acceptUpdate(message.getDirectiveUpdate());
+                acceptUpdate(session, message.getDirectiveUpdate());
             }
             if (attempts.remove(session)) {
                 onFirstDirective(session, message.getDirectiveUpdate().getQuiet());
@@ -410,24 +486,47 @@ public final class GatewayLink {
                 // It answers a request from before the failover, and its nonce is valid on any connection.
                 listener.onMessage(message, session.isCurrent());
             } else if (session == standby) {
-                if (session.isHealthy() && (rebalancing || !hasHealthyGateway())) {
+                if (session.isHealthy() && (swapRequested || !hasHealthyGateway())) {
                     activateSession(session);
                     scheduleNextAttempt();
+                } else if (plannedAction != null
+                        && (wasHealthy != session.isHealthy() || plannedAction == GatewayPlanner.Action.PING)) {
+                    scheduleNextAttempt();
                 }
-                rebalancing = false;
+                swapRequested = false;
             }
         }
 
-        private void acceptUpdate(DirectiveUpdate update) {
+        @Override
+        public void onRoundTrip(GatewaySession session, long roundTripMillis) {
+            regions.recordRoundTrip(session.getAddress(), roundTripMillis);
+        }
+
+        private void acceptUpdate(GatewaySession session, DirectiveUpdate update) {
             // Both connections deliver each order.
             if (update.hasDirective() || !listener.listHeldOrders().containsAll(update.getRevertOrdersList())) {
                 listener.onDirectiveUpdate(update);
                 long generation = listener.createHello().getHighestStamp().getGeneration();
-                streamSessions().forEach(session -> session.setRobotGeneration(generation));
+                streamSessions().forEach(other -> other.setRobotGeneration(generation));
+            }
+            boolean addressesChanged = update.hasAddresses()
+                    && addressListId != update.getAddresses().getListId();
+            if (addressesChanged) {
+                addressListId = update.getAddresses().getListId();
+                planner.acceptAddresses(update.getAddresses());
             }
             if (update.hasAddresses()) {
-                addressListId = update.getAddresses().getListId();
                 source.acceptAddresses(update.getAddresses());
+            }
+            if (update.hasDirective()) {
+                // The other connection can have named its region before this list arrived.
+                streamSessions()
+                        .filter(other ->
+                                other == session || (addressesChanged && !regions.hasRegion(other.getAddress())))
+                        .forEach(other -> regions.recordRegion(other.getAddress(), other.getRegion()));
+            }
+            if (addressesChanged && plannedAction != null) {
+                scheduleNextAttempt();
             }
         }
 
@@ -456,6 +555,8 @@ public final class GatewayLink {
         public void onClose(GatewaySession session, String reason) {
             if (session == standby) {
                 standby = null;
+                swapRequested = false;
+                planner.recordLostConnection(session.getAddress());
             } else if (session == active) {
                 onActiveClosed(session);
             } else if (attempts.remove(session)) {

@@ -54,12 +54,9 @@ final class GatewayRotation {
         return addresses.stream().filter(filter).collect(Collectors.toSet());
     }
 
-    NodeAddress getPreferredAddress() {
-        return addresses.get(0);
-    }
-
-    void restartAtPreferredAddress() {
-        nextIndex = 0;
+    /** Returns the robot's first choice among the addresses that match {@code filter}. */
+    Optional<NodeAddress> findFirstAddress(Predicate<NodeAddress> filter) {
+        return addresses.stream().filter(filter).findFirst();
     }
 
     /** Makes {@code address} the last one to be tried. */

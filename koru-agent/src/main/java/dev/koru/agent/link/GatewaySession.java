@@ -3,6 +3,7 @@ package dev.koru.agent.link;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.report.RobotLimits;
+import dev.koru.protocol.wire.DegradationReason;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.GrantRequest;
@@ -29,6 +30,9 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
     private static final long ACTIVE_SILENCE_TIMEOUT_MILLIS = 6000;
     private static final long STANDBY_SILENCE_TIMEOUT_MILLIS = 45_000;
 
+    /** A ping is the session's age modulo this period, which keeps it within three bytes. */
+    private static final int PING_PERIOD_MILLIS = 2_000_000;
+
     /** Covers the tags and lengths of a message, its frame and its orders, and the fields of a Hello. */
     private static final int MESSAGE_OVERHEAD_BYTES = 1024;
 
@@ -37,6 +41,9 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
         void onOpen(GatewaySession session);
 
         void onMessage(GatewaySession session, GatewayMessage message, boolean wasHealthy);
+
+        /** Precedes {@link #onMessage} for the answer to a ping. */
+        void onRoundTrip(GatewaySession session, long roundTripMillis);
 
         void onResponseOverdue(GatewaySession session);
 
@@ -58,9 +65,12 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
     private final SessionClock sessionClock = new SessionClock();
     private Hello hello = Hello.getDefaultInstance();
     private long requestMillis;
+    private long shortestRoundTripMillis = Long.MAX_VALUE;
     private boolean awaitingDirective;
     private boolean overdue;
     private boolean degraded;
+    private DegradationReason degradationReason = DegradationReason.DEGRADATION_REASON_NONE;
+    private String region = "";
     private boolean current;
     private boolean timedOut;
     private long gatewayGeneration;
@@ -97,12 +107,22 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
         return connection.isOpen();
     }
 
-    String getGatewayName() {
-        return connection.getPeerName();
+    /** Returns the region in the gateway's last directive, which is empty in a cluster without regions. */
+    String getRegion() {
+        return region;
+    }
+
+    /** Valid once the gateway has answered the Hello. */
+    long getShortestRoundTripMillis() {
+        return shortestRoundTripMillis;
+    }
+
+    DegradationReason getDegradationReason() {
+        return degradationReason;
     }
 
     boolean hasSamePeer(GatewaySession other) {
-        return other.isOpen() && other.getGatewayName().equals(getGatewayName());
+        return other.isOpen() && other.connection.getPeerName().equals(connection.getPeerName());
     }
 
     boolean isStandby() {
@@ -155,12 +175,13 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
     }
 
     void sendFrame(ReportFrame.Builder frame, List<RevertOrder> heldOrders) {
+        if (frame.getAcknowledgementRequested()) {
+            frame.setPing(createPing());
+            expectResponse();
+        }
         connection.send(RobotMessage.newBuilder()
                 .setFrame(frame.addAllHeldOrders(takeUnsentOrders(heldOrders, frame)))
                 .build());
-        if (frame.getAcknowledgementRequested()) {
-            expectResponse();
-        }
     }
 
     void sendGrantRequest(GrantRequest request) {
@@ -189,6 +210,9 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
         boolean wasHealthy = isHealthy();
         if (isAwaitingResponse()) {
             responseTimeout.recordResponseTime(eventLoop.getTimeMillis() - requestMillis);
+            if (awaitingDirective) {
+                shortestRoundTripMillis = Math.min(shortestRoundTripMillis, eventLoop.getTimeMillis() - requestMillis);
+            }
             responseTimer.cancel();
             overdue = false;
         }
@@ -196,10 +220,19 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
         sessionClock.recordReading(message.getAcknowledgement().getSessionMillis(), eventLoop.getTimeMillis());
         if (message.hasAcknowledgement()) {
             degraded = message.getAcknowledgement().getDegraded();
+            degradationReason = message.getAcknowledgement().getDegradationReason();
+            if (message.getAcknowledgement().getPing() != 0) {
+                long roundTripMillis = Math.floorMod(
+                        createPing() - message.getAcknowledgement().getPing(), PING_PERIOD_MILLIS);
+                shortestRoundTripMillis = Math.min(shortestRoundTripMillis, roundTripMillis);
+                owner.onRoundTrip(this, roundTripMillis);
+            }
         } else if (message.hasDirectiveUpdate()) {
             DirectiveUpdate update = message.getDirectiveUpdate();
             degraded = update.getDegraded();
+            degradationReason = update.getDegradationReason();
             if (update.hasDirective()) {
+                region = update.getRegion();
                 awaitingDirective = false;
                 gatewayGeneration = update.getDirective().getStamp().getGeneration();
                 current = !Stamps.isOlder(update.getDirective().getStamp(), hello.getHighestStamp());
@@ -234,6 +267,10 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
             }
         }
         return orders;
+    }
+
+    private int createPing() {
+        return 1 + (int) (getAgeMillis() % PING_PERIOD_MILLIS);
     }
 
     private boolean isAwaitingResponse() {

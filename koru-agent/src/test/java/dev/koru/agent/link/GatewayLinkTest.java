@@ -113,15 +113,6 @@ class GatewayLinkTest {
     }
 
     @Test
-    void namesItsActiveGatewayToItsStandby() {
-        assertThat(cluster.announcedGatewayNames)
-                .filteredOn(name -> !name.isEmpty())
-                .containsExactlyInAnyOrderElementsOf(robots.stream()
-                        .map(robot -> robot.agent.findGateway().orElseThrow().host())
-                        .toList());
-    }
-
-    @Test
     void opensItsStandbyAtOnceIfTheGatewayIsQuiet() {
         cluster.gateways.forEach(gateway -> gateway.machine.kill());
         cluster.simulation.runFor(Duration.ofMillis(20));

@@ -51,6 +51,22 @@ class GatewaySearchTest {
     }
 
     @Test
+    void dialsOnlyAtTheRetryTimesWhileNoGatewayIsHealthy() {
+        lastGateway.degraded = true;
+        cluster.gateways.forEach(gateway -> gateway.retryAfterMillis = 60_000);
+        cluster.handshakeCount = 0;
+        cluster.runSeconds(50);
+        assertThat(cluster.handshakeCount).isZero();
+
+        cluster.runSeconds(100);
+        assertThat(cluster.handshakeCount).isEqualTo(2 * ROBOT_COUNT);
+
+        // After the fourth dial the period is 120 s, and then 240 s.
+        cluster.runSeconds(400);
+        assertThat(cluster.handshakeCount).isEqualTo(5 * ROBOT_COUNT);
+    }
+
+    @Test
     void backsOffAfterEachBusyGatewayOnceTheFirstPassHasFailed() {
         lastGateway.degraded = true;
         cluster.runSeconds(15);

@@ -100,6 +100,9 @@ class GatewaySessionTest extends SingleRobotFixture {
         public void onMessage(GatewaySession session, GatewayMessage message, boolean wasHealthy) {}
 
         @Override
+        public void onRoundTrip(GatewaySession session, long roundTripMillis) {}
+
+        @Override
         public void onResponseOverdue(GatewaySession session) {}
 
         @Override

@@ -31,10 +31,14 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Serves {@link Services#CONTROLLER}. Call it on the replica's event loop. */
 public final class NodeService {
     private static final long HEARTBEAT_TIMEOUT_MILLIS = 3000;
+
+    /** Half of a gateway's timeout for a partition, so that it knows the cause before it tells its robots. */
+    private static final long MAX_AVAILABLE_AGE_MILLIS = 2000;
 
     /** The latest heartbeat of a connection. */
     private record Contact(long timeMillis, NodeHeartbeat heartbeat) {
@@ -77,12 +81,7 @@ public final class NodeService {
         this.nodes = nodes;
         replica.setStoredStateListener(gateRunner::onState);
         recovery = new RecoveryHandler(replica);
-        receipts = new OrderReceipts(
-                replica.getEventLoop(),
-                () -> context.directory().getNodeNames(Topology.Node::getGateway),
-                delivery -> sendToGateways(ControllerResponse.newBuilder()
-                        .setOrderDelivery(delivery)
-                        .build()));
+        receipts = new OrderReceipts(() -> context.directory().getNodeNames(Topology.Node::getGateway));
         nodeName = context.nodeName();
         diskProblem = context.diskHealth()::getProblem;
     }
@@ -288,12 +287,22 @@ public final class NodeService {
                 >= FeatureLevels.getCommittedLevel(view.getView().settings());
     }
 
-    private static void sendConfirmation(NodeSession session, long requestId, boolean confirmed) {
+    private void sendConfirmation(NodeSession session, long requestId, boolean confirmed) {
         session.sendResponse(ControllerResponse.newBuilder()
                 .setConfirmationResponse(ConfirmationResponse.newBuilder()
                         .setRequestId(requestId)
-                        .setConfirmed(confirmed))
+                        .setConfirmed(confirmed)
+                        .addAllUnavailablePartitionIds(confirmed ? listUnavailablePartitionIds() : List.of()))
                 .build());
+    }
+
+    private List<Integer> listUnavailablePartitionIds() {
+        return FeatureLevels.reportsUnavailablePartitions(view.getView().settings())
+                ? IntStream.range(0, view.getView().topology().getPartitionsCount())
+                        .filter(id -> tracker.findDataAgeMillis(id).orElse(Long.MAX_VALUE) > MAX_AVAILABLE_AGE_MILLIS)
+                        .boxed()
+                        .toList()
+                : List.of();
     }
 
     private void sendReplicaStatus(NodeSession session) {

@@ -40,6 +40,18 @@ class NodeServiceTest {
     }
 
     @Test
+    void confirmationListsAPartitionThatHasStoppedPublishing() {
+        for (boolean publishing : List.of(true, false, true)) {
+            edge.setPublishing(publishing);
+            cluster.runSeconds(3);
+            edge.requestConfirmation();
+            cluster.runSeconds(1);
+
+            assertThat(edge.getUnavailablePartitionIds()).isEqualTo(publishing ? List.of() : List.of(0));
+        }
+    }
+
+    @Test
     void pausedLeaderDoesNotConfirmCandidateThatItsSuccessorRolledBack() {
         cluster.startRelease();
         String deposed = cluster.awaitLeader();

@@ -13,6 +13,7 @@ import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.wire.ConfirmationRequest;
+import dev.koru.protocol.wire.ConfirmationResponse;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.IngestRequest;
@@ -55,6 +56,7 @@ public final class EdgeNode implements ControllerClient.Listener {
     private IntToDoubleFunction takeoverFactors = cohortId -> 1;
     private Function<IngestRequest, IngestResponse.Builder> queryHandler = request -> IngestResponse.newBuilder();
     private ObservedModels observedModels = ObservedModels.getDefaultInstance();
+    private List<Integer> unavailablePartitionIds = List.of();
     private boolean publishing = true;
     private int nextSummaryFlags;
     private long referenceClockId;
@@ -178,9 +180,15 @@ public final class EdgeNode implements ControllerClient.Listener {
         orders.add(order);
     }
 
+    /** Returns those of the latest confirmation. */
+    public List<Integer> getUnavailablePartitionIds() {
+        return unavailablePartitionIds;
+    }
+
     @Override
-    public void onConfirmation(long requestId) {
-        confirmedViews.putIfAbsent(requestId, view);
+    public void onConfirmation(ConfirmationResponse confirmation) {
+        confirmedViews.putIfAbsent(confirmation.getRequestId(), view);
+        unavailablePartitionIds = confirmation.getUnavailablePartitionIdsList();
     }
 
     @Override

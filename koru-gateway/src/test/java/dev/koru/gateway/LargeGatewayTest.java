@@ -1,0 +1,132 @@
+package dev.koru.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.protocol.RevertOrders;
+import dev.koru.protocol.wire.ClusterSettings;
+import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.GatewayMessage;
+import dev.koru.protocol.wire.GrantRequest;
+import dev.koru.protocol.wire.Hello;
+import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.Revocations;
+import dev.koru.protocol.wire.RobotMessage;
+import dev.koru.protocol.wire.Topology;
+import dev.koru.protocol.wire.ViewUpdate;
+import java.util.Collections;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each of the two shards has about 800 canaries of one site, which have all just failed over to this gateway. */
+class LargeGatewayTest {
+    private static final int ROBOT_COUNT = 1600;
+    private static final RevertOrder ORDER = RevertOrders.createSuspension(
+                    "cluster", GatewayFixture.CANDIDATE, GatewayFixture.ROLLOUT_ID, "test")
+            .build();
+
+    private final GatewayFixture fixture = new GatewayFixture();
+    private final List<GatewayFixture.Robot> robots;
+    private final GatewayFixture.Robot standby;
+
+    LargeGatewayTest() {
+        List<String> names = IntStream.range(0, ROBOT_COUNT)
+                .mapToObj(index -> "robot-" + index)
+                .toList();
+        fixture.publishUpdate(ViewUpdate.newBuilder()
+                .setFleet(FleetTable.newBuilder()
+                        .addSites(FleetTable.Site.getDefaultInstance())
+                        .addAllCohorts(Collections.nCopies(2, FleetTable.Cohort.getDefaultInstance()))
+                        .addAllRobotNames(names)
+                        .addAllRobotCohortIds(Collections.nCopies(ROBOT_COUNT, 0))));
+        // Only a standby has no idle timeout while the others connect.
+        List<GatewayFixture.Robot> connected = names.stream()
+                .map(name -> fixture.connectAgent(name, Hello.newBuilder().setStandby(true)))
+                .toList();
+        connected.forEach(robot -> robot.messages.clear());
+        standby = connected.get(0);
+        robots = connected.subList(1, ROBOT_COUNT);
+        robots.forEach(robot -> robot.connection.send(RobotMessage.newBuilder()
+                .setHello(Hello.newBuilder().setBootId(5))
+                .build()));
+        fixture.runForMillis(50);
+    }
+
+    @Test
+    void orderReachesTheStandbyWithoutADelay() {
+        fixture.sendFromController(ORDER);
+
+        assertThat(robots).allMatch(robot -> robot.getLastUpdate().getRevertOrdersCount() == 1);
+        assertThat(standby.getLastUpdate().getRevertOrdersList()).containsExactly(ORDER);
+    }
+
+    @Test
+    void savedDirectiveWaitsUntilTheOrdersHaveBeenDelivered() {
+        fixture.sendFromController(ORDER);
+        fixture.publishUpdate(ViewUpdate.newBuilder()
+                .setAssignments(GatewayFixture.createAssignments(false))
+                .setRevocations(Revocations.newBuilder().addSettledOrderIds(ORDER.getOrderId())));
+        fixture.runForMillis(5);
+        GatewayFixture.Robot robot = robots.get(0);
+        robot.sendFrame(GatewayFixture.Robot.createFrame(1));
+        fixture.runForMillis(10);
+        assertThat(robot.getLastUpdate().getSettledOrderIdsList()).isEmpty();
+
+        fixture.runForMillis(150);
+
+        assertThat(List.of(robot, standby))
+                .allSatisfy(receiver -> assertThat(receiver.getLastUpdate().getSettledOrderIdsList())
+                        .containsExactly(ORDER.getOrderId()));
+    }
+
+    @Test
+    void spreadsTheDialsThatFollowAFailover() {
+        IntSummaryStatistics delays = summarizeRetryDelays();
+
+        assertThat(delays.getMin()).isZero();
+        assertThat(delays.getMax()).isBetween(1900, 2300);
+    }
+
+    @Test
+    void boundsTheRateOfDialsWithoutAMajority() {
+        fixture.hasMajority = false;
+        fixture.runForMillis(4000);
+
+        IntSummaryStatistics delays = summarizeRetryDelays();
+        assertThat(delays.getMin()).isGreaterThan(900);
+        assertThat(delays.getMax()).isLessThan(3300);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', 100", "east, 400"})
+    void gatewayWithAllRobotsOfASiteHasItsWholeActivationRateOnlyWithRegions(String region, int expectedCount) {
+        Topology.Builder topology = GatewayFixture.TOPOLOGY.toBuilder();
+        topology.getNodesBuilder(1).setRegion(region);
+        IntStream.range(0, 3)
+                .forEach(index ->
+                        topology.addNodesBuilder().setName("other-" + index).setGateway(true));
+        fixture.publishUpdate(ViewUpdate.newBuilder()
+                .setTopology(topology)
+                .setSettings(ClusterSettings.newBuilder().setSiteActivationsPerSecond(400)));
+        fixture.runForMillis(50);
+
+        robots.forEach(robot -> robot.connection.send(RobotMessage.newBuilder()
+                .setGrantRequest(GrantRequest.newBuilder().setDigest("a".repeat(64)))
+                .build()));
+        fixture.runForMillis(100);
+
+        assertThat(robots.stream()
+                        .filter(robot -> robot.messages.stream().anyMatch(GatewayMessage::hasGrant))
+                        .count())
+                .isBetween(expectedCount - 1L, expectedCount + 5L);
+    }
+
+    private IntSummaryStatistics summarizeRetryDelays() {
+        return robots.stream()
+                .mapToInt(robot -> robot.messages.get(robot.messages.size() - 1).getRetryAfterMillis())
+                .summaryStatistics();
+    }
+}
