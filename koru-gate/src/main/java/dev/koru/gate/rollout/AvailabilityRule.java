@@ -1,5 +1,7 @@
 package dev.koru.gate.rollout;
 
+import java.util.List;
+
 import dev.koru.gate.design.Layout;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -10,7 +12,7 @@ import java.util.stream.IntStream;
  * A rule for cohorts whose robots have stopped. They add no further events, so no test of rates might ever decide. Such a rule
  * applies in every stage, in the watch and in probes.
  */
-abstract sealed class AvailabilityRule permits CrashRule, ShutdownRule, SilenceRule, StopLoopRule {
+abstract sealed class AvailabilityRule implements Detector permits CrashRule, ShutdownRule, SilenceRule, StopLoopRule {
     static final long CHECK_INTERVAL_MILLIS = 1000;
 
     /** A loss or failure that begins this soon after a switch is attributed to it. A later one may be the end of a shift. */
@@ -25,6 +27,7 @@ abstract sealed class AvailabilityRule permits CrashRule, ShutdownRule, SilenceR
     static final double SUSPECTED_RATIO = 6;
 
     final RolloutContext context;
+    final FindingBuffer findingBuffer = new FindingBuffer();
     final Layout layout;
     final Assignments assignments;
 
@@ -47,7 +50,13 @@ abstract sealed class AvailabilityRule permits CrashRule, ShutdownRule, SilenceR
         changedCohorts.set(cohort);
     }
 
-    final void runChecks() {
+    @Override
+    public final List<Alarm> detectFindings() {
+        runChecks();
+        return findingBuffer.drain();
+    }
+
+    private void runChecks() {
         if (context.getTimeMillis() < nextCheckMillis) {
             return;
         }

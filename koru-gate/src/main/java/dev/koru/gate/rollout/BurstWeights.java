@@ -7,8 +7,6 @@ import dev.koru.count.IncidentKind;
  * small fleet whose robots all fail without a pause would otherwise produce too few events for any alarm.
  */
 final class BurstWeights {
-    /** Far more than the repeats of an ordinary incident. */
-    static final int INTENSE_RAW_COUNT = 20;
 
     private static final byte EXTRA_WEIGHT = 2;
 
@@ -34,7 +32,7 @@ final class BurstWeights {
         if (kind != IncidentKind.DROPPED && kind != IncidentKind.RECOUNT) {
             weighedRawCounts[index] = rawCount;
         }
-        if (remainingWeights[index] == 0 || rawCount - weighedRawCounts[index] < INTENSE_RAW_COUNT) {
+        if (remainingWeights[index] == 0 || rawCount - weighedRawCounts[index] < RawEventLog.INTENSE_RAW_COUNT) {
             return false;
         }
         remainingWeights[index]--;

@@ -1,5 +1,6 @@
 package dev.koru.gate.rollout;
 
+
 import dev.koru.count.DistinctFilter;
 import dev.koru.gate.design.Layout;
 import java.util.Comparator;
@@ -13,7 +14,7 @@ import java.util.Set;
  * Starts a probe of a canary as soon as it is clearly above its controls. A probe is reversible and spends none of the rollback
  * budget, so this CUSUM test has a far lower threshold than the {@link CohortRule}. It runs while a stage has controls.
  */
-final class CanaryDetector {
+final class CanaryDetector implements Detector {
     /** A CUSUM test of {@code ratio} times the predicted rate, which raises no alarm before its run has {@code minAgeMillis}. */
     private record Hypothesis(double ratio, long minAgeMillis) {}
 
@@ -66,6 +67,7 @@ final class CanaryDetector {
     }
 
     private final RolloutContext context;
+    private final FindingBuffer findingBuffer = new FindingBuffer();
     private final Layout layout;
 
     /** By cohort * metric count + metric. */
@@ -107,7 +109,13 @@ final class CanaryDetector {
         }
     }
 
-    void runTests() {
+    @Override
+    public List<Alarm> detectFindings() {
+        runTests();
+        return findingBuffer.drain();
+    }
+
+    private void runTests() {
         if (dueRuns.isEmpty() || context.getTimeMillis() < nextComparisonMillis) {
             return;
         }
@@ -134,7 +142,7 @@ final class CanaryDetector {
             double minExpectedCount = MIN_ESTIMATE_SECONDS
                     * context.getSiteComparison(run.cohort, run.metric).predictRate()
                     * Math.max(1, context.observations.getUsualWorkingCount(run.cohort));
-            context.alarms.raiseAlarm(Alarm.ofSuspicion(
+            findingBuffer.add(Alarm.ofSuspicion(
                     run.cohort, run.metric, run.eventCount - 1, Math.max(minExpectedCount, run.expectedCount)));
             restartRun(run);
         }

@@ -1,5 +1,6 @@
 package dev.koru.gate.rollout;
 
+
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.StageSchedule;
 import dev.koru.protocol.wire.Evidence;
@@ -19,7 +20,7 @@ import java.util.stream.IntStream;
  * must be affected, which a blocked aisle does not do. And the control cohorts take the same test: a canary must exceed the
  * worst of them by a margin, so a fleet with more local trouble gets a higher threshold.
  */
-final class CohortRule {
+final class CohortRule implements Detector {
     /** The events per expected event at which the statistic neither gains nor loses. */
     private static final double BREAK_EVEN_RATIO = 3.5;
 
@@ -87,6 +88,7 @@ final class CohortRule {
     }
 
     private final RolloutContext context;
+    private final FindingBuffer findingBuffer = new FindingBuffer();
     private final Layout layout;
     private final int metricCount;
 
@@ -111,7 +113,13 @@ final class CohortRule {
         }
     }
 
-    void runTests() {
+    @Override
+    public List<Alarm> detectFindings() {
+        runTests();
+        return findingBuffer.drain();
+    }
+
+    private void runTests() {
         if (stageIndex != context.stage.getIndex() || !complete) {
             startTests();
         }
@@ -209,11 +217,11 @@ final class CohortRule {
         SiteComparison.Result run = state.site.compareSince(state.runTotals);
         if (!isSaturated(state, run)
                 && new RiseAttribution(context, comparison, state.metric).needsProbe(state.cohort)) {
-            context.alarms.raiseAlarm(
+            findingBuffer.add(
                     Alarm.ofSuspicion(state.cohort, state.metric, run.observedCount(), run.expectedCount()));
             restartRun(state);
         } else {
-            context.alarms.raiseAlarm(Alarm.ofRule(
+            findingBuffer.add(Alarm.ofRule(
                     Evidence.Rule.RULE_COHORT,
                     state.cohort,
                     state.metric,
@@ -252,7 +260,7 @@ final class CohortRule {
     }
 
     private boolean isSaturated(State state, SiteComparison.Result run) {
-        return (double) run.rawCount() >= BurstWeights.INTENSE_RAW_COUNT * run.observedCount()
+        return (double) run.rawCount() >= RawEventLog.INTENSE_RAW_COUNT * run.observedCount()
                 && run.observedCount()
                         >= Math.max(
                                 MIN_AFFECTED_COUNT,

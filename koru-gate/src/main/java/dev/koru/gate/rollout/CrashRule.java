@@ -66,7 +66,7 @@ final class CrashRule extends AvailabilityRule {
                 .toArray();
         for (int scope : layout.listPooledScopes()) {
             if (spansSites(failedCohorts, scope) && isMajority(failedCohorts, scope)) {
-                context.alarms.raiseAlarm(Alarm.ofRule(
+                findingBuffer.add(Alarm.ofRule(
                         Evidence.Rule.RULE_CRASH,
                         scope,
                         metric,
@@ -75,7 +75,7 @@ final class CrashRule extends AvailabilityRule {
             }
         }
         for (int cohort : failedCohorts) {
-            context.alarms.raiseAlarm(Alarm.ofRule(
+            findingBuffer.add(Alarm.ofRule(
                     Evidence.Rule.RULE_CRASH,
                     cohort,
                     metric,

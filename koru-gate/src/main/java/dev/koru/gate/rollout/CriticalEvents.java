@@ -26,7 +26,7 @@ final class CriticalEvents {
     CriticalEvents(RolloutContext context, GateSpec.CriticalEvent spec) {
         this.context = context;
         this.spec = spec;
-        key = KEY_PREFIX + spec.getMetric().getId() + Gate.ORIGIN_KEY_SUFFIX;
+        key = KEY_PREFIX + spec.getMetric().getId() + Records.ORIGIN_KEY_SUFFIX;
         changedCohorts.set(0, context.layout.getCohortCount());
     }
 

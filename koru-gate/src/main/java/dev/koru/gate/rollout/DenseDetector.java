@@ -90,6 +90,7 @@ final class DenseDetector {
     }
 
     private final RolloutContext context;
+    private final FindingBuffer findingBuffer;
     private final Layout layout;
     private final int metric;
     private final int metricId;
@@ -111,8 +112,9 @@ final class DenseDetector {
 
     private @Nullable DenseSnapshot deferredSnapshot;
 
-    DenseDetector(RolloutContext context, int metric) {
+    DenseDetector(RolloutContext context, FindingBuffer findingBuffer, int metric) {
         this.context = context;
+        this.findingBuffer = findingBuffer;
         this.metric = metric;
         layout = context.layout;
         definition = layout.getMetric(metric);
@@ -146,7 +148,7 @@ final class DenseDetector {
             State state = states[scope - layout.getFirstPooledScope()];
             if (updateScore(state) && isWorthProbing(scope, state, arms)) {
                 if (!fleetSuspected) {
-                    context.alarms.raiseAlarm(Alarm.ofSuspicion(scope, metric, state.candidate.getRunRatio(), 1));
+                    findingBuffer.add(Alarm.ofSuspicion(scope, metric, state.candidate.getRunRatio(), 1));
                 }
                 fleetSuspected |= scope == layout.getFleetScope();
                 state.score = 0;
@@ -219,7 +221,7 @@ final class DenseDetector {
         // In a large fleet a probe switches few of the cohorts, so any change is worth one.
         boolean cheap = fleet
                 && sites.size() >= DenseDemandFilter.MIN_STEADY_SITE_COUNT
-                && state.candidate.cohortCount >= 2 * DenseProbe.COHORT_COUNT;
+                && state.candidate.cohortCount >= 2 * DenseProbeBudget.COHORT_COUNT;
         return (cheap || DenseDemandFilter.isBeyondLocalDemand(definition, ratio, fleet, sites))
                 && DenseProbeBudget.allowsProbe(context, Alarm.ofSuspicion(scope, metric, ratio, 1), false);
     }
@@ -238,7 +240,7 @@ final class DenseDetector {
         if (change.isBeyondCountingNoise()
                 && DenseDemandFilter.isBeyondLocalDemand(definition, change.getRatio(), true, sites)
                 && DenseProbeBudget.allowsProbe(context, suspicion, true)) {
-            context.alarms.raiseAlarm(suspicion);
+            findingBuffer.add(suspicion);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.koru.gate.rollout;
 
+
 import dev.koru.count.CohortCounts;
 import dev.koru.count.RobotGauge;
 import dev.koru.gate.rollout.Assignments.Arm;
@@ -10,12 +11,13 @@ import java.util.BitSet;
 import java.util.List;
 
 /** Feeds the {@link DenseDetector}, the {@link DenseLevelDetector} and the {@link DenseSwitchCheck}s of each dense metric. */
-final class DenseDetectors {
+final class DenseDetectors implements Detector {
     private static final long INTERVAL_MILLIS = 10_000;
     private static final double MAX_PUBLICATION_DELAY_SECONDS = 4;
     private static final double MIN_SWITCHED_SHARE = 0.8;
 
     private final RolloutContext context;
+    private final FindingBuffer findingBuffer = new FindingBuffer();
     private final DenseDetector[] detectors;
     private final DenseLevelDetector[] levelDetectors;
     /** The model that each cohort has settled on; {@link Arm#NONE} during a probe, a switch or a washout. */
@@ -32,10 +34,10 @@ final class DenseDetectors {
     DenseDetectors(RolloutContext context) {
         this.context = context;
         detectors = Arrays.stream(context.layout.listDenseMetrics())
-                .mapToObj(metric -> new DenseDetector(context, metric))
+                .mapToObj(metric -> new DenseDetector(context, findingBuffer, metric))
                 .toArray(DenseDetector[]::new);
         levelDetectors = Arrays.stream(context.layout.listDenseMetrics())
-                .mapToObj(metric -> new DenseLevelDetector(context, metric))
+                .mapToObj(metric -> new DenseLevelDetector(context, findingBuffer, metric))
                 .toArray(DenseLevelDetector[]::new);
         arms = new Arm[context.layout.getCohortCount()];
         reportedSeconds = new double[arms.length];
@@ -56,7 +58,13 @@ final class DenseDetectors {
         changedCohorts.set(cohort);
     }
 
-    void finishDueInterval() {
+    @Override
+    public List<Alarm> detectFindings() {
+        finishDueInterval();
+        return findingBuffer.drain();
+    }
+
+    private void finishDueInterval() {
         if (context.getTimeMillis() < nextIntervalMillis) {
             return;
         }
@@ -91,7 +99,7 @@ final class DenseDetectors {
         }
         Arm[] previousArms = arms.clone();
         Arrays.stream(context.layout.listDenseMetrics())
-                .forEach(metric -> switchChecks.add(new DenseSwitchCheck(context, metric, previousArms)));
+                .forEach(metric -> switchChecks.add(new DenseSwitchCheck(context, findingBuffer, metric, previousArms)));
     }
 
     /** Returns the arms without the cohorts that have just reported a backlog, which would outweigh the interval's own data. */

@@ -33,6 +33,7 @@ final class DenseLevelDetector {
     private static final double MIN_WINDOW_EVENT_COUNT = 25;
 
     private final RolloutContext context;
+    private final FindingBuffer findingBuffer;
     private final Layout layout;
     private final int metric;
     private final MetricDefinition definition;
@@ -49,8 +50,9 @@ final class DenseLevelDetector {
     private final double[] windowExpected;
     private final double[] windowEventCounts;
 
-    DenseLevelDetector(RolloutContext context, int metric) {
+    DenseLevelDetector(RolloutContext context, FindingBuffer findingBuffer, int metric) {
         this.context = context;
+        this.findingBuffer = findingBuffer;
         this.metric = metric;
         layout = context.layout;
         definition = layout.getMetric(metric);
@@ -104,7 +106,7 @@ final class DenseLevelDetector {
             if (!alarmRaised
                     && gain > 0
                     && scores[scope] >= getThreshold(scope) * Math.pow(BACKOFF, alarmCounts[scope])) {
-                context.alarms.raiseAlarm(Alarm.ofSuspicion(scope, metric, ratio, 1));
+                findingBuffer.add(Alarm.ofSuspicion(scope, metric, ratio, 1));
                 scores[scope] = 0;
                 alarmCounts[scope]++;
                 alarmRaised = true;

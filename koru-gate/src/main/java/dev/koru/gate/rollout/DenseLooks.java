@@ -1,5 +1,7 @@
 package dev.koru.gate.rollout;
 
+import java.util.List;
+
 import dev.koru.count.RobotGauge;
 import dev.koru.gate.design.ErrorBudget;
 import dev.koru.gate.design.Tolerances;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * one that the harm is within the limit. Wider stages have none, because their controls take over the work that the
  * canaries lose, which exaggerates a tolerated loss.
  */
-final class DenseLooks {
+final class DenseLooks implements Detector {
     private static final double FIRST_LOOK_MILLIS = 10_000;
     private static final double LOOK_GROWTH = 1.5;
     private static final int LOOK_COUNT = 15;
@@ -68,6 +70,7 @@ final class DenseLooks {
     private static final double EVENTS_PER_WORKING_ROBOT = 5;
 
     private final RolloutContext context;
+    private final FindingBuffer findingBuffer = new FindingBuffer();
     private final Set<Integer> passedMetrics = new TreeSet<>();
 
     /** The metrics that were beyond their limits at the last look. They hold the stage until a probe has tested them. */
@@ -98,7 +101,13 @@ final class DenseLooks {
         this.context = context;
     }
 
-    void runDueLooks() {
+    @Override
+    public List<Alarm> detectFindings() {
+        runDueLooks();
+        return findingBuffer.drain();
+    }
+
+    private void runDueLooks() {
         Experiment experiment = context.stage.getExperiment();
         Origin origin = experiment.findDenseOrigin();
         if (!Objects.equals(origin, lookedOrigin)) {
@@ -181,7 +190,7 @@ final class DenseLooks {
 
     private void raiseSuspicion(Experiment experiment, int metric, double ratio) {
         suspectedMetrics.set(metric);
-        context.alarms.raiseAlarm(new Alarm(
+        findingBuffer.add(new Alarm(
                 Evidence.Rule.RULE_DETECTOR, context.layout.getFleetScope(), metric, ratio, 1, experiment, ""));
     }
 
@@ -349,7 +358,7 @@ final class DenseLooks {
                                     .map(memberScore)
                                     .toArray())
                             <= getLevel(scope, metric)) {
-                context.alarms.raiseAlarm(Alarm.ofExperiment(Evidence.Rule.RULE_LOOK, scope, metric, experiment));
+                findingBuffer.add(Alarm.ofExperiment(Evidence.Rule.RULE_LOOK, scope, metric, experiment));
                 return;
             }
         }

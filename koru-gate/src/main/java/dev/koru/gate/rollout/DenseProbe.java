@@ -30,12 +30,6 @@ import java.util.stream.IntStream;
  * over the work of all their neighbors, and a tolerated loss would look large.
  */
 final class DenseProbe extends Probe {
-    /** A probe adds sites until it has this many cohorts. */
-    static final int COHORT_COUNT = 100;
-
-    /** This many suffice to prove a change beyond the first stage's limit in one period. */
-    private static final int MIN_COHORT_COUNT = 48;
-
     private static final long MIN_PERIOD_MILLIS = 10_000;
     private static final long MAX_PERIOD_MILLIS = 80_000;
 
@@ -67,16 +61,9 @@ final class DenseProbe extends Probe {
         super(context, number, state);
     }
 
-    /** Returns how many members of its scope a probe needs for a suspicion of {@code severity}. */
-    static int countCohorts(Layout layout, double severity) {
-        return severity > 1
-                ? Math.max(MIN_COHORT_COUNT, Math.min(COHORT_COUNT, layout.getCohortCount() / 3))
-                : COHORT_COUNT;
-    }
-
     /** Returns those of {@code cohorts} that are at random whole sites of the suspected scope, whether or not they are its members. */
     static int[] selectCohorts(Layout layout, Alarm suspicion, int[] cohorts, RandomGenerator random) {
-        int requiredCount = countCohorts(
+        int requiredCount = DenseProbeBudget.countCohorts(
                 layout, DenseChange.computeSeverity(layout.getMetric(suspicion.metric()), suspicion.getRatio()));
         long memberCount = 0;
         Map<Integer, List<Integer>> sites = Arrays.stream(cohorts)
@@ -89,7 +76,7 @@ final class DenseProbe extends Probe {
             long siteMemberCount = siteCohorts.stream()
                     .filter(cohort -> layout.isMember(cohort, suspicion.scope()))
                     .count();
-            if (selected.size() < COHORT_COUNT && memberCount < requiredCount && siteMemberCount > 0) {
+            if (selected.size() < DenseProbeBudget.COHORT_COUNT && memberCount < requiredCount && siteMemberCount > 0) {
                 selected.addAll(siteCohorts);
                 memberCount += siteMemberCount;
             }
@@ -128,7 +115,7 @@ final class DenseProbe extends Probe {
                 : state.getPeriodMillis() * (gaining ? 1 : 2);
         // Longer periods save switches, which matters where a probe has much of the fleet.
         boolean costly = cohorts.length >= MIN_CERTIFIED_COHORT_COUNT
-                && cohorts.length < COHORT_COUNT
+                && cohorts.length < DenseProbeBudget.COHORT_COUNT
                 && !context.stage.getSchedule().isNarrow()
                 && computeSeverity(state.getSuspectedRatio()) < OBVIOUS_SEVERITY;
         state.setPeriodMillis(Math.max(
@@ -137,9 +124,9 @@ final class DenseProbe extends Probe {
         if (cohorts.length < MIN_CERTIFIED_COHORT_COUNT) {
             // Neighbors in the order of sites show how large a change is ordinary.
             draw = draw.addReferences(
-                    IntStream.range(Math.max(0, cohorts[0] - COHORT_COUNT / 2), context.layout.getCohortCount())
+                    IntStream.range(Math.max(0, cohorts[0] - DenseProbeBudget.COHORT_COUNT / 2), context.layout.getCohortCount())
                             .filter(cohort -> !context.assignments.isProbed(cohort))
-                            .limit(COHORT_COUNT));
+                            .limit(DenseProbeBudget.COHORT_COUNT));
         }
         return new Period(context.observations, context.baselines, context.baselines::getRate, draw);
     }
@@ -156,7 +143,7 @@ final class DenseProbe extends Probe {
     }
 
     @Override
-    boolean yieldsToFlood(int metric) {
+    public boolean yieldsToFlood(int metric) {
         return true;
     }
 

@@ -14,6 +14,12 @@ import java.util.List;
  */
 final class DenseProbeBudget {
     static final String KEY = "dense-clears";
+    /** A probe adds sites until it has this many cohorts. */
+    static final int COHORT_COUNT = 100;
+
+    /** This many suffice to prove a change beyond the first stage's limit in one period. */
+    private static final int MIN_COHORT_COUNT = 48;
+
     private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
     private static final long RETENTION_MILLIS = 3 * DAY_MILLIS;
 
@@ -33,6 +39,13 @@ final class DenseProbeBudget {
 
     private DenseProbeBudget() {}
 
+    /** Returns how many members of its scope a probe needs for a suspicion of {@code severity}. */
+    static int countCohorts(Layout layout, double severity) {
+        return severity > 1
+                ? Math.max(MIN_COHORT_COUNT, Math.min(COHORT_COUNT, layout.getCohortCount() / 3))
+                : COHORT_COUNT;
+    }
+
     static void addClear(RolloutContext context, ProbeRecord.Builder probe) {
         context.records.writeRecord(
                 KEY,
@@ -51,7 +64,7 @@ final class DenseProbeBudget {
         Layout layout = context.layout;
         double severity = computeSeverity(context, suspicion.metric(), suspicion.getRatio());
         boolean fleet = suspicion.scope() == layout.getFleetScope();
-        double probeShare = (double) (fleet ? DenseProbe.countCohorts(layout, severity) : DenseProbe.COHORT_COUNT)
+        double probeShare = (double) (fleet ? countCohorts(layout, severity) : COHORT_COUNT)
                 / layout.streamCohorts()
                         .filter(context.assignments::isOnCandidate)
                         .count();

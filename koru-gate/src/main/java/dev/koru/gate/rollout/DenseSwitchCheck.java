@@ -20,6 +20,7 @@ final class DenseSwitchCheck {
     private static final int COHORTS_PER_ALARM = 100;
 
     private final RolloutContext context;
+    private final FindingBuffer findingBuffer;
     private final Layout layout;
     private final int metric;
     private final MetricDefinition definition;
@@ -27,8 +28,9 @@ final class DenseSwitchCheck {
     private final Arm[] previousArms;
 
     /** {@code previousArms} has the model of each cohort before the stage. */
-    DenseSwitchCheck(RolloutContext context, int metric, Arm[] previousArms) {
+    DenseSwitchCheck(RolloutContext context, FindingBuffer findingBuffer, int metric, Arm[] previousArms) {
         this.context = context;
+        this.findingBuffer = findingBuffer;
         this.metric = metric;
         this.previousArms = previousArms;
         layout = context.layout;
@@ -71,7 +73,7 @@ final class DenseSwitchCheck {
         suspicions.stream()
                 .sorted(Comparator.comparingDouble(suspicion -> -computeSeverity(suspicion.getRatio())))
                 .limit(2 + layout.getCohortCount() / COHORTS_PER_ALARM)
-                .forEach(context.alarms::raiseAlarm);
+                .forEach(findingBuffer::add);
         return true;
     }
 

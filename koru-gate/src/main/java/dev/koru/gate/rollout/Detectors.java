@@ -1,5 +1,6 @@
 package dev.koru.gate.rollout;
 
+
 import dev.koru.count.IncidentKind;
 import dev.koru.count.RobotGauge;
 import dev.koru.gate.design.Layout;
@@ -17,7 +18,7 @@ import java.util.stream.IntStream;
  * Raises suspicions about unprobed cohorts on the candidate, per scope and incident metric. Fast tests react to single
  * events, and {@link SlowDetectors} to windows. All compare with baselines, so they can only start probes.
  */
-final class Detectors {
+final class Detectors implements Detector {
     static final long WINDOW_MILLIS = 240_000;
 
     /** A rate may exceed its baseline by this factor. */
@@ -37,7 +38,7 @@ final class Detectors {
 
     private static final double MAX_IGNORED_WORKING_CHANGE = 0.15;
 
-    private static final class Detector {
+    private static final class ScopeState {
         Cusum fast = new Cusum();
 
         /** Expected events per second. */
@@ -53,12 +54,13 @@ final class Detectors {
     }
 
     private final RolloutContext context;
+    private final FindingBuffer findingBuffer = new FindingBuffer();
     private final Layout layout;
     private final GrossHarmRule grossHarm;
     private final CohortRule cohortRule;
     private final SiteRule siteRule;
     private final int metricCount;
-    private final Detector[] detectors;
+    private final ScopeState[] detectors;
     private final SiteRates siteRates;
     private final SlowDetectors slow;
     private final RepeatDetector repeats;
@@ -85,12 +87,12 @@ final class Detectors {
         layout = context.layout;
         metricCount = layout.getIncidentMetricCount();
         detectors = IntStream.range(0, layout.getScopeCount() * metricCount)
-                .mapToObj(index -> new Detector())
-                .toArray(Detector[]::new);
+                .mapToObj(index -> new ScopeState())
+                .toArray(ScopeState[]::new);
         siteRates = new SiteRates(layout);
         slow = new SlowDetectors(layout, context.baselines);
-        repeats = new RepeatDetector(context);
-        mildRises = new MildRiseDetector(context);
+        repeats = new RepeatDetector(context, findingBuffer);
+        mildRises = new MildRiseDetector(context, findingBuffer);
         obstructions = new ObstructionFilter(context);
         toleratedRatios = layout.getSpec().getMetricsList().stream()
                 .mapToDouble(Tolerances::getToleratedRatio)
@@ -103,7 +105,7 @@ final class Detectors {
 
     void inheritScores(Detectors previous, ScopeMapping mapping) {
         for (int index = 0; index < previous.detectors.length; index++) {
-            Detector detector = getDetector(mapping.getNewScope(index / metricCount), index % metricCount);
+            ScopeState detector = getDetector(mapping.getNewScope(index / metricCount), index % metricCount);
             detector.fast = previous.detectors[index].fast;
             detector.share = previous.detectors[index].share;
             detector.eventCount = previous.detectors[index].eventCount;
@@ -148,7 +150,7 @@ final class Detectors {
             double expectedCount = getRobotRate(metric, cohort) * workingSeconds;
             grossHarm.addBacklog(cohort, metric, expectedCount);
             for (int scope : watched[cohort] ? layout.getScopes(cohort) : new int[0]) {
-                Detector detector = getDetector(scope, metric);
+                ScopeState detector = getDetector(scope, metric);
                 detector.fast.drainScore(expectedCount
                         * (detector.rate > 0 ? detector.fast.getDrainRate() / detector.rate : MARGIN + SHOCK_EXCESS));
             }
@@ -187,13 +189,19 @@ final class Detectors {
         IntStream.range(0, layout.getScopeCount()).forEach(this::updateDrainRates);
     }
 
+    @Override
+    public List<Alarm> detectFindings() {
+        confirmFastAlarms();
+        return findingBuffer.drain();
+    }
+
     /** Raises the fast alarms that still stand, now that the working time that came with their events has drained. */
-    void confirmFastAlarms() {
+    private void confirmFastAlarms() {
         if (fastAlarms.isEmpty()) {
             return;
         }
         for (int index : fastAlarms) {
-            Detector detector = detectors[index];
+            ScopeState detector = detectors[index];
             int scope = index / metricCount;
             int metric = index % metricCount;
             // A pooled probe would remove the data of the gross harm rule, so it waits while that is close to a
@@ -256,7 +264,7 @@ final class Detectors {
         }
     }
 
-    private Detector getDetector(int scope, int metric) {
+    private ScopeState getDetector(int scope, int metric) {
         return detectors[scope * metricCount + metric];
     }
 
@@ -265,7 +273,7 @@ final class Detectors {
     }
 
     private void addScopeEvent(int scope, int metric, boolean timely) {
-        Detector detector = getDetector(scope, metric);
+        ScopeState detector = getDetector(scope, metric);
         slow.addEvent(scope, metric);
         if (timely) {
             detector.fast.addEvent(context.getTimeSeconds());
@@ -310,7 +318,7 @@ final class Detectors {
         int[] scopes = layout.getScopes(cohort);
         for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
             for (int metric = 0; metric < metricCount; metric++) {
-                Detector detector = getDetector(scopes[position], metric);
+                ScopeState detector = getDetector(scopes[position], metric);
                 detector.largestSiteRate =
                         Math.max(detector.largestSiteRate, (float) siteRates.getRate(cohort, position, metric));
             }
@@ -319,7 +327,7 @@ final class Detectors {
 
     private void updateDrainRates(int scope) {
         for (int metric = 0; metric < metricCount; metric++) {
-            Detector detector = getDetector(scope, metric);
+            ScopeState detector = getDetector(scope, metric);
             double shockRate = layout.isPooled(scope) && detector.largestSiteRate < detector.rate
                     ? detector.largestSiteRate
                     : detector.rate;
@@ -331,7 +339,7 @@ final class Detectors {
 
     private void addShareEvent(int cohort, int metric) {
         int site = layout.getSite(cohort);
-        Detector siteDetector = getDetector(site, metric);
+        ScopeState siteDetector = getDetector(site, metric);
         siteDetector.eventCount++;
         testShare(cohort, metric, siteDetector.eventCount, getDetector(cohort, metric).rate / siteDetector.rate);
         int totalCount = 0;
@@ -374,7 +382,7 @@ final class Detectors {
             resetScores(scope, metric);
         }
         getDetector(scope, metric).fast.resetScore();
-        context.alarms.raiseAlarm(best);
+        findingBuffer.add(best);
     }
 
     private boolean isDirectRuleClose(int scope, int metric) {

@@ -59,6 +59,7 @@ final class DrawLooks {
     }
 
     private final RolloutContext context;
+    private final FindingBuffer findingBuffer;
     private final int stageIndex;
     private final int currentStageIndex;
     private final BitSet omittedRows = new BitSet();
@@ -72,8 +73,9 @@ final class DrawLooks {
     private final @Nullable ScopeTest[] testsByScopeAndMetric;
     private long nextLookMillis;
 
-    DrawLooks(RolloutContext context, int stageIndex, Origin origin) {
+    DrawLooks(RolloutContext context, FindingBuffer findingBuffer, int stageIndex, Origin origin) {
         this.context = context;
+        this.findingBuffer = findingBuffer;
         this.stageIndex = stageIndex;
         this.origin = origin;
         experiment = context.stage.getDraws().get(stageIndex);
@@ -216,7 +218,7 @@ final class DrawLooks {
             return false;
         }
         int scope = new RateComparison(context, test.metric, startMillis, cohort -> 1).narrowScope(test.scope);
-        context.alarms.raiseAlarm(Alarm.ofExperiment(Evidence.Rule.RULE_LOOK, scope, test.metric, experiment));
+        findingBuffer.add(Alarm.ofExperiment(Evidence.Rule.RULE_LOOK, scope, test.metric, experiment));
         return true;
     }
 

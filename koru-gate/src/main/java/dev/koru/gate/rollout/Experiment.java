@@ -52,7 +52,7 @@ final class Experiment {
 
         Start(String key, long scanIntervalMillis, Field... fields) {
             this.scanIntervalMillis = scanIntervalMillis;
-            this.key = key + Gate.ORIGIN_KEY_SUFFIX;
+            this.key = key + Records.ORIGIN_KEY_SUFFIX;
             this.fields = fields;
         }
 

@@ -1,5 +1,7 @@
 package dev.koru.gate.rollout;
 
+import java.util.List;
+
 import dev.koru.count.CohortCounts;
 import dev.koru.count.IncidentKind;
 import dev.koru.count.RobotGauge;
@@ -21,7 +23,7 @@ import java.util.stream.IntStream;
  * passes one event of each, or none if the flood began in a washout, so the tests of rates see less than the usual rate.
  * This rule counts robots instead. It starts a probe, or rolls back where the {@link GrossHarmRule} or the {@link RateRule} would have for the first events.
  */
-final class FloodRule {
+final class FloodRule implements Detector {
     private static final long CHECK_INTERVAL_MILLIS = 1000;
 
     // A flood must last this long outside a washout, with this many further events per flooding robot.
@@ -80,6 +82,7 @@ final class FloodRule {
     }
 
     private final RolloutContext context;
+    private final FindingBuffer findingBuffer = new FindingBuffer();
     private final Layout layout;
     private final int metricCount;
 
@@ -113,7 +116,13 @@ final class FloodRule {
         }
     }
 
-    void runChecks() {
+    @Override
+    public List<Alarm> detectFindings() {
+        runChecks();
+        return findingBuffer.drain();
+    }
+
+    private void runChecks() {
         if (context.getTimeMillis() < nextCheckMillis || (changedTests.isEmpty() && floods.isEmpty())) {
             return;
         }
@@ -194,7 +203,7 @@ final class FloodRule {
     }
 
     /** Returns the pooled probe that has the cohort of {@code flood}, if only a local flood may take it. */
-    private Optional<Probe> findPooledProbe(Flood flood) {
+    private Optional<ProbeView> findPooledProbe(Flood flood) {
         return context.findProbe(flood.cohort).filter(probe -> !probe.yieldsToFlood(flood.metric));
     }
 
@@ -203,20 +212,20 @@ final class FloodRule {
         Map<Integer, Totals> floodedScopes = sumFloodedScopes(metric);
         floodedScopes.forEach((scope, totals) -> {
             if (totals.beganOnCandidate && totals.floodedSites.size() >= MIN_ROLLBACK_SITE_COUNT) {
-                context.alarms.raiseAlarm(Alarm.ofRule(
+                findingBuffer.add(Alarm.ofRule(
                         Evidence.Rule.RULE_GROSS_HARM,
                         scope,
                         metric,
                         "Most robots began to have events without a pause, at four or more sites."));
             } else if (isOverwhelming(scope, totals)) {
-                context.alarms.raiseAlarm(
+                findingBuffer.add(
                         Alarm.ofRule(
                                 Evidence.Rule.RULE_RATE,
                                 scope,
                                 metric,
                                 "Nearly all robots on the candidate began to have events without a pause, and the controls at their sites did not."));
             } else {
-                context.alarms.raiseAlarm(Alarm.ofFlood(
+                findingBuffer.add(Alarm.ofFlood(
                         scope,
                         metric,
                         Math.max(totals.workingCount, totals.floodingCount) + (FLOOD_RATIO - 1) * totals.floodingCount,
@@ -250,7 +259,7 @@ final class FloodRule {
                 .filter(flood -> flood.metric == metric)
                 .flatMap(flood -> findPooledProbe(flood).stream())
                 .distinct()
-                .flatMapToInt(Probe::streamSample)
+                .flatMapToInt(ProbeView::streamSample)
                 .forEach(keptCohorts::set);
         return keptCohorts.isEmpty()
                 ? totalsByScope

@@ -1,5 +1,7 @@
 package dev.koru.gate.rollout;
 
+import java.util.List;
+
 import dev.koru.count.CohortCounts;
 import dev.koru.count.RecentTotals;
 import dev.koru.gate.design.Baselines;
@@ -18,7 +20,7 @@ import java.util.stream.IntStream;
  * It sees every cohort on the candidate, in every stage and in probes. It is outside the error budget: an unrelated rise
  * of that size, at a time without controls, rolls back a good model.
  */
-final class GrossHarmRule {
+final class GrossHarmRule implements Detector {
     private static final double NULL_RATIO = 4;
     private static final int MIN_SITE_EVENT_LIMIT = 5;
     private static final int MANY_SITE_COUNT = 20;
@@ -31,7 +33,7 @@ final class GrossHarmRule {
     /** Controls explain a rise if they have at least this many events, and a third of the candidate's ratio. */
     private static final int MIN_EXPLAINING_EVENT_COUNT = 4;
 
-    private final class Detector {
+    private final class ScopeState {
         final Cusum cusum = new Cusum();
         final BacklogDrain backlog = new BacklogDrain(cusum);
 
@@ -71,10 +73,11 @@ final class GrossHarmRule {
     }
 
     private final RolloutContext context;
+    private final FindingBuffer findingBuffer = new FindingBuffer();
     private final Layout layout;
     private final int metricCount;
     private final int silenceMetric;
-    private final Detector[] detectors;
+    private final ScopeState[] detectors;
     private final float[] cohortRates;
     private final Set<Integer> alarms = new TreeSet<>(Comparator.reverseOrder());
     private long windowStartMillis;
@@ -87,8 +90,8 @@ final class GrossHarmRule {
         metricCount = layout.getIncidentMetricCount();
         silenceMetric = layout.findMetric(BuiltInMetrics.SILENCE);
         detectors = IntStream.range(0, getIndex(layout.getScopeCount(), 0))
-                .mapToObj(index -> new Detector())
-                .toArray(Detector[]::new);
+                .mapToObj(index -> new ScopeState())
+                .toArray(ScopeState[]::new);
         cohortRates = new float[layout.getCohortCount() * metricCount];
         windowStartMillis = context.getTimeMillis();
         layout.streamCohorts().forEach(this::addEarlierTotals);
@@ -111,7 +114,7 @@ final class GrossHarmRule {
             int metricId = layout.getMetricId(metric);
             double count = hasRecent ? recent.getEventCount(metricId) : (double) counts.getEventCount(metricId);
             for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
-                Detector detector = detectors[getIndex(scopes[position], metric)];
+                ScopeState detector = detectors[getIndex(scopes[position], metric)];
                 detector.earlierCount += count;
                 detector.earlierSeconds += seconds;
                 detector.earlierExpectedCount += context.baselines.getRate(metric, cohort) * seconds;
@@ -138,7 +141,7 @@ final class GrossHarmRule {
         for (int position = Layout.FIRST_POOLED_POSITION;
                 position < scopes.length && metric != silenceMetric;
                 position++) {
-            Detector detector = detectors[getIndex(scopes[position], metric)];
+            ScopeState detector = detectors[getIndex(scopes[position], metric)];
             if (detector.cusum.advanceTime(context.getTimeSeconds())) {
                 detector.runNumber++;
                 detector.runRate = 0;
@@ -165,7 +168,7 @@ final class GrossHarmRule {
     void addBacklog(int cohort, int metric, double expectedCount) {
         int[] scopes = layout.getScopes(cohort);
         for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
-            Detector detector = detectors[getIndex(scopes[position], metric)];
+            ScopeState detector = detectors[getIndex(scopes[position], metric)];
             detector.backlog.drainBacklog(NULL_RATIO * detector.level * expectedCount, context.getTimeSeconds());
         }
     }
@@ -176,7 +179,7 @@ final class GrossHarmRule {
         cohortRates[cohort * metricCount + metric] = (float) rate;
         int[] scopes = layout.getScopes(cohort);
         for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length && change != 0; position++) {
-            Detector detector = detectors[getIndex(scopes[position], metric)];
+            ScopeState detector = detectors[getIndex(scopes[position], metric)];
             detector.rate += change;
             detector.updateDrainRate();
         }
@@ -185,22 +188,28 @@ final class GrossHarmRule {
     boolean isClose(int scope, int metric) {
         return IntStream.of(scope, layout.getFleetScope())
                         .mapToObj(tested -> detectors[getIndex(tested, metric)])
-                        .anyMatch(Detector::isClose)
+                        .anyMatch(ScopeState::isClose)
                 && layout.getSiteCount() >= 4;
     }
 
+    @Override
+    public List<Alarm> detectFindings() {
+        confirmAlarms();
+        return findingBuffer.drain();
+    }
+
     /** Raises the alarms that still stand, now that the working time that came with their events has drained. */
-    void confirmAlarms() {
+    private void confirmAlarms() {
         if (alarms.isEmpty()) {
             return;
         }
         for (int index : alarms) {
             int scope = layout.getFirstPooledScope() + index / metricCount;
             int metric = index % metricCount;
-            Detector detector = detectors[index];
+            ScopeState detector = detectors[index];
             if (detector.cusum.getScore() >= Cusum.THRESHOLD) {
                 if (isSudden(detector, scope, metric) && !isSharedByControls(detector, scope, metric)) {
-                    context.alarms.raiseAlarm(createAlarm(detector, scope, metric));
+                    findingBuffer.add(createAlarm(detector, scope, metric));
                 }
                 detector.backlog.resetScore();
             }
@@ -226,7 +235,7 @@ final class GrossHarmRule {
             }
         }
         for (int index = 0; index < detectors.length; index++) {
-            Detector detector = detectors[index];
+            ScopeState detector = detectors[index];
             detector.setLevel(detector.windowCount, expectedCounts[index]);
             detector.windowCount = 0;
             // A rise that takes this long is not sudden, and may be an error in a rare metric's baseline.
@@ -241,7 +250,7 @@ final class GrossHarmRule {
     }
 
     /** The level lags by minutes. Meanwhile, a rise to about the null ratio would reach the threshold by chance. */
-    private boolean isSudden(Detector detector, int scope, int metric) {
+    private boolean isSudden(ScopeState detector, int scope, int metric) {
         long runStartMillis = context.getTimeMillis() - Math.round(1000 * detector.cusum.getDurationSeconds());
         int[] count = new int[1];
         context.eventLog.visitEvents(
@@ -277,7 +286,7 @@ final class GrossHarmRule {
     }
 
     /** Unless the rise is overwhelming, the alarm has the levels that a {@link GrossHarmConfirmation} needs. */
-    private Alarm createAlarm(Detector detector, int scope, int metric) {
+    private Alarm createAlarm(ScopeState detector, int scope, int metric) {
         String note = "The rate rose to several times its recent level at four or more sites.";
         double count = countRunEvents(detector, scope, metric)[1];
         double expectedCount = Math.max(1e-3, detector.runRate * detector.cusum.getDurationSeconds());
@@ -296,7 +305,7 @@ final class GrossHarmRule {
     }
 
     /** Returns the timely events of the current run, on the old model and on the candidate. */
-    private int[] countRunEvents(Detector detector, int scope, int metric) {
+    private int[] countRunEvents(ScopeState detector, int scope, int metric) {
         int[] counts = new int[2];
         context.eventLog.visitEvents(
                 metric,
@@ -306,7 +315,7 @@ final class GrossHarmRule {
         return counts;
     }
 
-    private boolean isSharedByControls(Detector detector, int scope, int metric) {
+    private boolean isSharedByControls(ScopeState detector, int scope, int metric) {
         int[] counts = countRunEvents(detector, scope, metric);
         double controlRate = sumUsualRates(scope, metric) - detector.runRate;
         // A few cohorts on the old model are no controls: at 100%, they are there because they were suspected.

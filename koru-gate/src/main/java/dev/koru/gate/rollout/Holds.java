@@ -27,7 +27,6 @@ import java.util.stream.Stream;
 /** Checks, once, the conditions that a stage must meet to pass. */
 final class Holds {
     private static final int MAX_LISTED_COHORT_COUNT = 20;
-    static final double MIN_HOLDING_RATIO = 6;
     private static final double MIN_HOLDING_PROGRESS = 0.3;
     private static final long MAX_WIDE_STAGE_PROBE_MILLIS =
             Duration.ofMinutes(15).toMillis();
@@ -155,7 +154,7 @@ final class Holds {
         if (!(probe instanceof IncidentProbe incidentProbe)) {
             return false;
         }
-        boolean large = incidentProbe.estimateRatio() >= MIN_HOLDING_RATIO;
+        boolean large = incidentProbe.estimateRatio() >= IncidentProbe.MIN_HOLDING_RATIO;
         if (probe.getHarmProgress() >= MIN_HOLDING_PROGRESS) {
             return true;
         }

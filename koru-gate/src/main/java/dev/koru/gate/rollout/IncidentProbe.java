@@ -28,6 +28,9 @@ import java.util.stream.IntStream;
 
 /** A probe of one incident metric. Its first period runs all but its {@link AgedCohorts} on the old model, which cuts the exposure. */
 final class IncidentProbe extends Probe {
+    /** From this estimated ratio, a rise is large. */
+    static final double MIN_HOLDING_RATIO = 6;
+
     private static final double[] LOCAL_BETS = {9, 3};
     private static final double[] POOLED_BETS = {9, 3, Math.sqrt(3)};
     private static final double[] MILD_BETS = {3, Math.sqrt(3), 1.3};
@@ -275,7 +278,7 @@ final class IncidentProbe extends Probe {
     }
 
     @Override
-    boolean yieldsToFlood(int metric) {
+    public boolean yieldsToFlood(int metric) {
         if (state.hasSurge() || state.getFloodRate() > 0) {
             // A return can last for hours.
             return !state.hasSurge() && metric != state.getMetric() && state.getPeriodMillis() == 0;
@@ -294,7 +297,7 @@ final class IncidentProbe extends Probe {
     }
 
     @Override
-    boolean yieldsToLocalFloods() {
+    public boolean yieldsToLocalFloods() {
         return context.layout.isPooled(state.getScope()) && !state.hasSurge() && state.getFloodRate() == 0;
     }
 

@@ -1,5 +1,7 @@
 package dev.koru.gate.rollout;
 
+import java.util.List;
+
 import dev.koru.count.IncidentKind;
 import dev.koru.count.PartitionCounter;
 import dev.koru.gate.experiment.Origin;
@@ -7,10 +9,11 @@ import dev.koru.protocol.BuiltInMetrics;
 import org.jspecify.annotations.Nullable;
 
 /** Logs the rollout's events, and keeps one {@link DrawLooks} for each stage draw that is counting. */
-final class Looks {
+final class Looks implements Detector {
     private static final long RECOUNT_INTERVAL_MILLIS = 60_000;
 
     private final RolloutContext context;
+    private final FindingBuffer findingBuffer = new FindingBuffer();
     private final @Nullable DrawLooks[] draws;
 
     /** By metric and cohort. */
@@ -58,8 +61,14 @@ final class Looks {
                 && context.assignments.getMillisSinceSwitch(cohort) < PartitionCounter.SILENCE_TIMEOUT_MILLIS - 1000;
     }
 
+    @Override
+    public List<Alarm> detectFindings() {
+        runDueLooks();
+        return findingBuffer.drain();
+    }
+
     /** Starts and ends looks to match the stages' draws, and runs those that are due. */
-    void runDueLooks() {
+    private void runDueLooks() {
         for (int stageIndex = 0; stageIndex < draws.length; stageIndex++) {
             Origin origin = context.stage.getDraws().get(stageIndex).findOrigin();
             DrawLooks draw = draws[stageIndex];
@@ -68,7 +77,7 @@ final class Looks {
                             && context.stage.getRecord().getUndrawn())) {
                 draws[stageIndex] = null;
             } else if (draw == null || !draw.isCurrent(origin)) {
-                draws[stageIndex] = new DrawLooks(context, stageIndex, origin);
+                draws[stageIndex] = new DrawLooks(context, findingBuffer, stageIndex, origin);
             } else {
                 draw.runDueLooks();
             }

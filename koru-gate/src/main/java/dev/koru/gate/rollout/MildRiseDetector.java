@@ -48,6 +48,8 @@ final class MildRiseDetector {
     /** A probe needs about this many events over the squared logarithm of the ratio. */
     private static final double PROBE_EVENT_COUNT = 80;
 
+    private static final long MAX_PROBE_MILLIS = Duration.ofDays(1).toMillis();
+
     /** After a probe has found no harm, the scope's metric raises no alarm for this long. Each further one triples it. */
     private static final long QUIET_MILLIS = Duration.ofHours(6).toMillis();
 
@@ -102,12 +104,14 @@ final class MildRiseDetector {
     }
 
     private final RolloutContext context;
+    private final FindingBuffer findingBuffer;
     private final Layout layout;
     private final State[] states;
     private final int[] metrics;
 
-    MildRiseDetector(RolloutContext context) {
+    MildRiseDetector(RolloutContext context, FindingBuffer findingBuffer) {
         this.context = context;
+        this.findingBuffer = findingBuffer;
         layout = context.layout;
         states = IntStream.range(
                         0, (layout.getScopeCount() - layout.getFirstPooledScope()) * layout.getIncidentMetricCount())
@@ -196,7 +200,7 @@ final class MildRiseDetector {
         for (Run run : new Run[] {state.relative, state.absolute}) {
             if (run.score >= run.threshold) {
                 if (!isQuiet(scope, metric) && canProbeDecide(run) && isWidespread(scope, metric, run)) {
-                    context.alarms.raiseAlarm(Alarm.ofMildRise(scope, metric, run.count, run.expectedCount));
+                    findingBuffer.add(Alarm.ofMildRise(scope, metric, run.count, run.expectedCount));
                 }
                 run.resetScore();
             }
@@ -269,7 +273,7 @@ final class MildRiseDetector {
 
     private static boolean canProbeDecide(Run run) {
         double eventCount =
-                run.count * (double) Probe.TIMEOUT_MILLIS / (double) (run.windowCount * Detectors.WINDOW_MILLIS);
+                run.count * (double) MAX_PROBE_MILLIS / (double) (run.windowCount * Detectors.WINDOW_MILLIS);
         return run.count > run.expectedCount
                 && eventCount * Math.pow(Math.log(run.count / run.expectedCount), 2) >= PROBE_EVENT_COUNT;
     }

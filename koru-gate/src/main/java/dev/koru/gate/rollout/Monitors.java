@@ -30,6 +30,7 @@ final class Monitors implements CountListener {
     private final StopLoopRule stopLoopRule;
     private final DenseDetectors denseDetectors;
     private final BurstWeights burstWeights;
+    private final List<Detector> allDetectors;
     private long windowNumber;
 
     Monitors(RolloutContext context) {
@@ -56,6 +57,7 @@ final class Monitors implements CountListener {
                 .map(spec -> new CriticalEvents(context, spec))
                 .toList();
         denseDetectors = new DenseDetectors(context);
+        allDetectors = List.of(looks, denseLooks, grossHarm, cohortRule, rateRule, siteRule, canaryDetector, floodRule, crashRule, silenceRule, shutdownRule, stopLoopRule, detectors, denseDetectors);
         windowNumber = context.getTimeMillis() / Detectors.WINDOW_MILLIS;
         context.assignments.setListener(cohort -> {
             detectors.updateCohort(cohort);
@@ -150,26 +152,14 @@ final class Monitors implements CountListener {
     void runDueChecks() {
         context.workLog.recordSample(
                 context.stage.isPromoted() ? Detectors.WINDOW_MILLIS : STAGE_SAMPLE_INTERVAL_MILLIS);
-        looks.runDueLooks();
-        denseLooks.runDueLooks();
-        grossHarm.confirmAlarms();
-        cohortRule.runTests();
-        rateRule.runTests();
-        siteRule.runTests();
-        canaryDetector.runTests();
-        floodRule.runChecks();
         warmUpClock.advanceTime();
-        crashRule.runChecks();
-        silenceRule.runChecks();
-        shutdownRule.runChecks();
-        stopLoopRule.runChecks();
-        detectors.confirmFastAlarms();
-        denseDetectors.finishDueInterval();
+        allDetectors.forEach(this::collectFindings);
         boolean windowEnded = context.getTimeMillis() / Detectors.WINDOW_MILLIS > windowNumber;
         if (windowEnded) {
             windowNumber = context.getTimeMillis() / Detectors.WINDOW_MILLIS;
             grossHarm.finishWindow();
             detectors.finishWindow();
+            collectFindings(detectors);
             context.offsets.expireOffsets(context.getTimeMillis());
         }
         boolean refitDue = learner.isDue();
@@ -179,6 +169,11 @@ final class Monitors implements CountListener {
         if (windowEnded || refitDue) {
             detectors.updateAllCohorts();
         }
+    }
+
+    /** Runs the due tests of {@code detector}, and queues its findings for the leader. */
+    void collectFindings(Detector detector) {
+        detector.detectFindings().forEach(context.alarms::raiseAlarm);
     }
 
     private void markCriticalEvents(int cohort) {

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * An experiment that confirms or clears a suspicion, by moving random cohorts between the two models period after period.
  * A subclass sets the length of the periods and scores them.
  */
-abstract sealed class Probe permits IncidentProbe, DenseProbe {
+abstract sealed class Probe implements ProbeView permits IncidentProbe, DenseProbe {
     static final String KEY_PREFIX = "probe/";
 
     static final long TIMEOUT_MILLIS = Duration.ofDays(1).toMillis();
@@ -83,11 +83,8 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
     /** Returns whether {@code suspicion} may take its cohorts from this probe. */
     abstract boolean yieldsTo(Alarm suspicion);
 
-    /** Returns whether a flood of {@code metric} may take its cohorts from this probe. */
-    abstract boolean yieldsToFlood(int metric);
-
-    /** Returns whether a flood of any metric in one cohort or site may take those cohorts from this probe. */
-    boolean yieldsToLocalFloods() {
+    @Override
+    public boolean yieldsToLocalFloods() {
         return false;
     }
 
@@ -235,8 +232,8 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
         return state.getCohortsList().stream().mapToInt(Integer::intValue).filter(context.assignments::isProbed);
     }
 
-    /** Returns those of them that switch. The others keep their model, but start no further probes. */
-    IntStream streamSample() {
+    @Override
+    public IntStream streamSample() {
         return IntStream.range(0, getSampleSize()).map(state::getCohorts).filter(context.assignments::isProbed);
     }
 

@@ -1,5 +1,7 @@
 package dev.koru.gate.rollout;
 
+import java.util.stream.IntStream;
+
 import dev.koru.gate.proto.ProbedMetricsRecord;
 
 /** The dense metrics that a probe has tested in the current stage. Its looks repeat their suspicions, which start no second one. */
@@ -9,11 +11,10 @@ final class ProbedMetrics {
     private ProbedMetrics() {}
 
     /** Records the end of a probe of a suspicion in a pooled scope. */
-    static void addProbe(RolloutContext context, DenseProbe probe, boolean cleared) {
+    static void addProbe(RolloutContext context, int suspected, IntStream testedMetrics, boolean cleared) {
         ProbedMetricsRecord.Builder record = readRecord(context).toBuilder()
                 .setStageStartMillis(context.stage.getRecord().getStartMillis());
-        int suspected = probe.state.getMetric();
-        probe.streamTestedMetrics()
+        testedMetrics
                 .filter(metric -> !record.getMetricsList().contains(metric))
                 .forEach(record::addMetrics);
         if (!cleared && !record.getUndecidedMetricsList().contains(suspected)) {

@@ -1,5 +1,7 @@
 package dev.koru.gate.rollout;
 
+import java.util.stream.IntStream;
+
 import dev.koru.gate.design.ErrorBudget;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.experiment.DenseArms;
@@ -19,7 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Starts, runs and ends a rollout's probes. A cohort is in one at most. */
+/** Owns every cohort's arm. It starts, runs and ends the probes, and applies the draws of stages and swaps. A cohort is in one probe at most. */
 final class Probes {
     private static final String BUDGET_KEY = "probe-budget";
     private static final long SCHEDULED_INTERVAL_MILLIS = Duration.ofHours(20).toMillis();
@@ -55,6 +57,20 @@ final class Probes {
 
     Collection<Probe> getProbes() {
         return probes.values();
+    }
+
+    void addCanary(int cohort) {
+        assignments.addCanary(cohort);
+    }
+
+    void assignSwapArms(Draw draw) {
+        for (int row = 0; row < draw.getDrawnCount(); row++) {
+            assignments.setSwapArm(draw.getCohorts()[row], Assignments.Arm.ofModel(draw.isCanary(row)));
+        }
+    }
+
+    void clearSwapArms(IntStream cohorts) {
+        cohorts.forEach(cohort -> assignments.setSwapArm(cohort, Assignments.Arm.NONE));
     }
 
     boolean isInProbedScope(int cohort) {
@@ -144,7 +160,7 @@ final class Probes {
         for (Probe probe : probes.values()) {
             int[] cohorts = probe.streamCohorts().toArray();
             if (probe instanceof IncidentProbe incidentProbe
-                    && incidentProbe.estimateRatio() >= Holds.MIN_HOLDING_RATIO
+                    && incidentProbe.estimateRatio() >= IncidentProbe.MIN_HOLDING_RATIO
                     && cohorts.length > 0) {
                 leaveOnOldModel(
                         probe,
@@ -333,7 +349,7 @@ final class Probes {
 
     /** Returns the share of the fleet that a dense probe switches at most. */
     private double getDenseProbeShare() {
-        return Math.min(1, (double) DenseProbe.COHORT_COUNT / layout.getCohortCount());
+        return Math.min(1, (double) DenseProbeBudget.COHORT_COUNT / layout.getCohortCount());
     }
 
     /** The dense detector misses harm that grows slowly, so probes also run after a day, and daily in a large fleet. */
@@ -450,7 +466,7 @@ final class Probes {
                 }
             } else if (!probe.state.getScheduled() && layout.isPooled(probe.state.getScope())) {
                 DenseProbeBudget.addClear(context, probe.state);
-                ProbedMetrics.addProbe(context, (DenseProbe) probe, cleared);
+                ProbedMetrics.addProbe(context, probe.state.getMetric(), ((DenseProbe) probe).streamTestedMetrics(), cleared);
             }
             decision.addNotice(
                     cleared ? GateStep.Notice.Kind.KIND_PROBE_CLEARED : GateStep.Notice.Kind.KIND_PROBE_UNDECIDED,

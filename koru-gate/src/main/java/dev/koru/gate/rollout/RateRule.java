@@ -1,5 +1,6 @@
 package dev.koru.gate.rollout;
 
+
 import dev.koru.count.IncidentKind;
 import dev.koru.count.RobotGauge;
 import dev.koru.gate.design.Layout;
@@ -21,7 +22,7 @@ import java.util.stream.IntStream;
  * draw of k canaries cannot give a p-value below their share to the power of k, whereas a {@link RateComparison} gains from every
  * event. Its error rate depends on its model of the noise, so it only runs in stages with few canaries.
  */
-final class RateRule {
+final class RateRule implements Detector {
     private static final int MIN_AVERAGED_CANARY_COUNT = 15;
     private static final double MAX_SMALL_FRACTION = 0.25;
 
@@ -90,6 +91,7 @@ final class RateRule {
     }
 
     private final RolloutContext context;
+    private final FindingBuffer findingBuffer = new FindingBuffer();
     private final Layout layout;
     private final int metricCount;
 
@@ -129,7 +131,13 @@ final class RateRule {
         }
     }
 
-    void runTests() {
+    @Override
+    public List<Alarm> detectFindings() {
+        runTests();
+        return findingBuffer.drain();
+    }
+
+    private void runTests() {
         if (stageIndex != context.stage.getIndex()) {
             startStage();
         }
@@ -217,7 +225,7 @@ final class RateRule {
     }
 
     private void raiseAlarm(int scope, int metric) {
-        context.alarms.raiseAlarm(Alarm.ofRule(
+        findingBuffer.add(Alarm.ofRule(
                 Evidence.Rule.RULE_RATE,
                 scope,
                 metric,
@@ -369,7 +377,7 @@ final class RateRule {
             raiseAlarm(scope, test.metric);
         } else if (onsetMillis > test.suspicionMillis && !awaitsConfirmation) {
             test.suspicionMillis = context.getTimeMillis();
-            context.alarms.raiseAlarm(Alarm.ofSuspicion(
+            findingBuffer.add(Alarm.ofSuspicion(
                     suspected,
                     test.metric,
                     comparison.getObservedCount(suspected),

@@ -4,6 +4,9 @@ import dev.koru.gate.design.Layout;
 
 /** The latest events of each incident metric before any filter, by arrival. */
 final class RawEventLog {
+    /** Far more than the repeats of an ordinary incident. */
+    static final int INTENSE_RAW_COUNT = 20;
+
     /** Holds 18 hours of one robot that has an event in every second. */
     private static final int MIN_CAPACITY_LIMIT = 1 << 16;
 

@@ -15,6 +15,9 @@ import java.util.stream.IntStream;
 
 /** A gate's durable state as it will be once its pending step is saved, and the changes that no step carries yet. */
 final class Records {
+    /** Ends the key of a record that holds cumulative counts. */
+    static final String ORIGIN_KEY_SUFFIX = "/origin";
+
     private final Map<String, ByteString> values = new HashMap<>();
     private final Map<String, ByteString> changes = new TreeMap<>();
 

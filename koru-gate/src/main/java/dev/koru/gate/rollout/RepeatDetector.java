@@ -44,11 +44,13 @@ final class RepeatDetector {
     }
 
     private final RolloutContext context;
+    private final FindingBuffer findingBuffer;
     private final Layout layout;
     private final State[] states;
 
-    RepeatDetector(RolloutContext context) {
+    RepeatDetector(RolloutContext context, FindingBuffer findingBuffer) {
         this.context = context;
+        this.findingBuffer = findingBuffer;
         layout = context.layout;
         states = IntStream.range(
                         0, (layout.getScopeCount() - layout.getFirstPooledScope()) * layout.getIncidentMetricCount())
@@ -91,7 +93,7 @@ final class RepeatDetector {
                 State state = getState(scope, metric);
                 state.finishWindow();
                 if (state.score >= Cusum.THRESHOLD && state.runExpectedCount > 0 && !layout.isAvailability(metric)) {
-                    context.alarms.raiseAlarm(Alarm.ofSuspicion(scope, metric, state.runCount, state.runExpectedCount));
+                    findingBuffer.add(Alarm.ofSuspicion(scope, metric, state.runCount, state.runExpectedCount));
                 }
                 if (state.score <= 0 || state.score >= Cusum.THRESHOLD) {
                     state.resetScore();

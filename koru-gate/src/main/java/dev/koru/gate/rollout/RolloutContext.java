@@ -41,9 +41,9 @@ final class RolloutContext {
     final Alarms alarms;
 
     /** By cohort, its latest probe. */
-    private final @Nullable Probe[] probesByCohort;
+    private final @Nullable ProbeView[] probesByCohort;
 
-    /** The cohorts whose probe {@linkplain Probe#yieldsToOtherIncidents yields to other incidents}. Meaningless for a cohort that is in none. */
+    /** The cohorts whose probe yields to other incidents. Meaningless for a cohort that is in none. */
     final BitSet stopProbeCohorts = new BitSet();
 
     /** By cohort * metric count + metric. */
@@ -63,19 +63,19 @@ final class RolloutContext {
         rawEventLog = new RawEventLog(layout, counts.getTimeMillis());
         workLog = new WorkLog(observations, assignments);
         alarms = new Alarms(observations);
-        probesByCohort = new Probe[layout.getCohortCount()];
+        probesByCohort = new ProbeView[layout.getCohortCount()];
     }
 
-    void setProbe(int cohort, Probe probe) {
+    void setProbe(int cohort, ProbeView probe) {
         probesByCohort[cohort] = probe;
     }
 
     /** Returns the probe that has assigned the arm of {@code cohort}, if it has one. */
-    Optional<Probe> findProbe(int cohort) {
+    Optional<ProbeView> findProbe(int cohort) {
         return assignments.isProbed(cohort) ? Optional.ofNullable(probesByCohort[cohort]) : Optional.empty();
     }
 
-    /** Continues the logs of a gate that had the first cohorts of this one. A {@link FloodReversal} reads its evidence from them. */
+    /** Continues the logs of a gate that had the first cohorts of this one. */
     void inheritLogs(RolloutContext previous) {
         eventLog.inheritEvents(previous.eventLog);
         recountLog.inheritEvents(previous.recountLog);

@@ -80,7 +80,7 @@ final class ShutdownRule extends AvailabilityRule {
                         && 2 * streamMembers(cohorts, scope).count()
                                 > context.streamEligible(scope).count())
                 .findFirst();
-        stoppedScope.ifPresent(scope -> context.alarms.raiseAlarm(
+        stoppedScope.ifPresent(scope -> findingBuffer.add(
                 Alarm.ofStops(scope, layout.findMetric(BuiltInMetrics.SILENCE), SUSPECTED_RATIO, 1)));
     }
 

@@ -180,7 +180,7 @@ final class SilenceRule extends AvailabilityRule {
                                 <= (scope == layout.getFleetScope()
                                         ? MAX_FLEET_SURVIVAL_PROBABILITY
                                         : MAX_CHANCE_PROBABILITY)) {
-                    context.alarms.raiseAlarm(Alarm.ofRule(
+                    findingBuffer.add(Alarm.ofRule(
                             Evidence.Rule.RULE_SILENCE,
                             scope,
                             layout.findMetric(BuiltInMetrics.SILENCE),
@@ -263,7 +263,7 @@ final class SilenceRule extends AvailabilityRule {
             Arrays.stream(lostCohorts)
                     .filter(cohort -> !assignments.isProbed(cohort))
                     .forEach(outages::markSuspected);
-            context.alarms.raiseAlarm(
+            findingBuffer.add(
                     Alarm.ofSuspicion(scope, layout.findMetric(BuiltInMetrics.SILENCE), Cusum.THRESHOLD, 1));
         }
     }
@@ -278,7 +278,7 @@ final class SilenceRule extends AvailabilityRule {
         if (!isSiteReachable(cohort)) {
             judgeSiteLoss(cohort);
         } else if (hasReachableControl(cohort) && !context.stage.getSchedule().isLast() && attributeLoss(cohort)) {
-            context.alarms.raiseAlarm(
+            findingBuffer.add(
                     Alarm.ofRule(
                             Evidence.Rule.RULE_SILENCE,
                             cohort,

@@ -85,7 +85,7 @@ final class SiteComparison {
         Counts own = totals.own().addCounts(start.own(), -1);
         Counts controls = totals.controls().addCounts(start.controls(), -1);
         // Controls whose events never pause have few counted ones, and would look quiet.
-        boolean controlsSaturated = controls.rawCount() > BurstWeights.INTENSE_RAW_COUNT * (controls.eventCount() + 1)
+        boolean controlsSaturated = controls.rawCount() > RawEventLog.INTENSE_RAW_COUNT * (controls.eventCount() + 1)
                 && 2 * (double) controls.rawCount() * own.seconds() > (double) own.rawCount() * controls.seconds();
         if (controls.seconds() <= Math.max(0, own.seconds() / 4) || controlsSaturated) {
             return new Result(0, 0, 0, 0);

@@ -1,5 +1,7 @@
 package dev.koru.gate.rollout;
 
+import java.util.List;
+
 import dev.koru.count.RobotGauge;
 import dev.koru.gate.design.Layout;
 import dev.koru.protocol.wire.Evidence;
@@ -12,7 +14,7 @@ import java.util.TreeSet;
  * Rolls back a site whose canaries have several times the rate of its controls. A shock at the site reaches both arms, and the
  * worst canary is left out, so the rise must be on at least two. Without this rule, only a probe could decide.
  */
-final class SiteRule {
+final class SiteRule implements Detector {
     /** The log likelihood ratio of ten times the rate to twice the rate, with the worst canary and without it. */
     private static final double THRESHOLD = 9;
 
@@ -29,6 +31,7 @@ final class SiteRule {
     }
 
     private final RolloutContext context;
+    private final FindingBuffer findingBuffer = new FindingBuffer();
     private final Layout layout;
     private final int metricCount;
 
@@ -62,7 +65,13 @@ final class SiteRule {
         }
     }
 
-    void runTests() {
+    @Override
+    public List<Alarm> detectFindings() {
+        runTests();
+        return findingBuffer.drain();
+    }
+
+    private void runTests() {
         if (dueTests.isEmpty() || context.getTimeMillis() < nextTestMillis) {
             return;
         }
@@ -71,7 +80,7 @@ final class SiteRule {
             int site = index / metricCount;
             int metric = index % metricCount;
             if (computeEvidence(site, metric) >= THRESHOLD) {
-                context.alarms.raiseAlarm(Alarm.ofRule(
+                findingBuffer.add(Alarm.ofRule(
                         Evidence.Rule.RULE_RATE,
                         site,
                         metric,

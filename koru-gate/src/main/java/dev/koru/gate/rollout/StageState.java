@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The durable state of the current stage, and the draws of all stages so far. */
 final class StageState {
     private static final String KEY = "stage";
-    static final String ORIGIN_KEY = KEY + Gate.ORIGIN_KEY_SUFFIX;
+    static final String ORIGIN_KEY = KEY + Records.ORIGIN_KEY_SUFFIX;
 
     private final Observations observations;
     private final Records records;

@@ -385,9 +385,7 @@ final class StageTests {
                 .filter(cohort -> !context.hasSwitchesForDraw(cohort))
                 .toArray();
         // A cohort that kept its last arm could stay on the candidate, until the stage had every cohort.
-        Arrays.stream(exhausted)
-                .filter(cohort -> !decision.isFrozen(cohort))
-                .forEach(cohort -> assignments.setSwapArm(cohort, Assignments.Arm.NONE));
+        probes.clearSwapArms(Arrays.stream(exhausted).filter(cohort -> !decision.isFrozen(cohort)));
         if (2 * exhausted.length > uncertified.length) {
             reportUncertifiable(decision, "its cohorts have reached max_switches");
         } else if (context.streamEligible(layout.getFleetScope()).limit(2).count() == 1
@@ -426,9 +424,7 @@ final class StageTests {
                 cohort -> rates[cohort],
                 decision.getRandom());
         stage.getExperiment().startPeriod(context.createStagePeriod(draw, this::predictRate));
-        for (int row = 0; row < draw.getDrawnCount(); row++) {
-            assignments.setSwapArm(draw.getCohorts()[row], Assignments.Arm.ofModel(draw.isCanary(row)));
-        }
+        probes.assignSwapArms(draw);
     }
 
     /** The stage's pilot sites keep the candidate, unless {@code scope} has no two other cohorts to compare. */

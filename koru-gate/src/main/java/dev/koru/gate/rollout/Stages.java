@@ -97,7 +97,7 @@ final class Stages {
                 .filter(cohort -> isAddedWithoutDraw(schedule, cohort))
                 .toArray();
         probes.joinProbes(undrawn, decision);
-        Arrays.stream(undrawn).forEach(assignments::addCanary);
+        Arrays.stream(undrawn).forEach(probes::addCanary);
         // A repeated draw that adds no robot would be repeated without end.
         IntPredicate usable = stageIndex == stage.getIndex() ? this::hasRobots : cohort -> true;
         Optional<Draw> draw = drawCanaries(schedule, stageIndex, usable, decision);
@@ -108,7 +108,7 @@ final class Stages {
         if (draw.isEmpty() && undrawn.length > 0 && !schedule.isLast()) {
             comparePilots(undrawn);
         }
-        draw.ifPresent(drawn -> drawn.streamCanaryCohorts().forEach(assignments::addCanary));
+        draw.ifPresent(drawn -> drawn.streamCanaryCohorts().forEach(probes::addCanary));
         if (layout.streamCohorts()
                 .filter(usable)
                 .noneMatch(cohort -> assignments.isCanary(cohort) && assignments.isEligible(cohort))) {
@@ -116,9 +116,9 @@ final class Stages {
                     .filter(usable)
                     .boxed()
                     .min(Comparator.comparing(decision::isFrozen))
-                    .ifPresent(assignments::addCanary);
+                    .ifPresent(probes::addCanary);
         }
-        layout.streamCohorts().forEach(cohort -> assignments.setSwapArm(cohort, Assignments.Arm.NONE));
+        probes.clearSwapArms(layout.streamCohorts());
         return Arrays.stream(controls).filter(assignments::isCanary).toArray();
     }
 

@@ -130,7 +130,7 @@ final class StopLoopRule extends AvailabilityRule {
                         cohort -> promptCohorts.get(cohort)
                                 ? getLoop(context, cohort).getUncleanRobotCount()
                                 : 0);
-        context.alarms.raiseAlarm(
+        findingBuffer.add(
                 attributed
                         ? Alarm.ofRule(
                                 Evidence.Rule.RULE_CRASH,
