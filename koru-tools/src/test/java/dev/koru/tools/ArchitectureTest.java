@@ -7,9 +7,14 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.koru.gate.detector.DetectorSet;
+import dev.koru.gate.state.Assignments;
+import dev.koru.gate.state.FindingQueue;
+import dev.koru.protocol.wire.GateStep;
 import dev.koru.runtime.LocalDisk;
 import java.nio.file.Files;
 import java.time.Instant;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
@@ -81,6 +86,61 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("dev.koru.runtime..", "java.net..", "java.nio.file..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void theGatesPackagesDependOnlyOnLowerLayers() {
+        List<String> layers = List.of(
+                "design",
+                "experiment",
+                "state",
+                "explanation",
+                "detector",
+                "step",
+                "scheduler",
+                "stage",
+                "rollout",
+                "offline");
+        for (int index = 0; index < layers.size() - 1; index++) {
+            noClasses()
+                    .that()
+                    .resideInAPackage("dev.koru.gate." + layers.get(index) + "..")
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAnyPackage(layers.stream()
+                            .skip(index + 1)
+                            .map(layer -> "dev.koru.gate." + layer + "..")
+                            .toArray(String[]::new))
+                    .check(CLASSES);
+        }
+    }
+
+    @Test
+    void onlyTheSchedulerAssignsArms() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("dev.koru.gate.scheduler")
+                .and()
+                .doNotBelongToAnyOf(Assignments.class)
+                .should()
+                .accessTargetWhere(describe(
+                        "assigns an arm",
+                        access -> access.getTargetOwner().isEquivalentTo(Assignments.class)
+                                && access.getName().matches("(set|resume)\\w+Arm|addCanary")))
+                .check(CLASSES);
+    }
+
+    @Test
+    void detectorsReturnTheirFindingsInsteadOfQueuingThem() {
+        noClasses()
+                .that()
+                .resideInAPackage("dev.koru.gate.detector..")
+                .and()
+                .doNotBelongToAnyOf(DetectorSet.class)
+                .should()
+                .dependOnClassesThat()
+                .belongToAnyOf(FindingQueue.class, GateStep.class)
                 .check(CLASSES);
     }
 

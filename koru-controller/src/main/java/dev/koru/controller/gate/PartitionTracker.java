@@ -1,6 +1,6 @@
 package dev.koru.controller.gate;
 
-import dev.koru.gate.rollout.Conditions;
+import dev.koru.gate.state.Conditions;
 import dev.koru.protocol.wire.ObservedModels;
 import dev.koru.protocol.wire.PartitionUpdate;
 import dev.koru.runtime.EventLoop;

@@ -5,7 +5,7 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.MoveDestinations;
 import dev.koru.controller.state.Rollouts;
-import dev.koru.gate.rollout.SavedRollout;
+import dev.koru.gate.state.SavedRollout;
 import java.util.BitSet;
 
 /** Describes a rollout of the replicated state to its gate. */

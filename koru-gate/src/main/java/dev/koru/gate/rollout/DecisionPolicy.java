@@ -1,9 +1,25 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.count.FleetCounts;
-import dev.koru.gate.design.GateCohort;
-import dev.koru.gate.proto.GatePlan;
+import dev.koru.gate.detector.CriticalEvents;
+import dev.koru.gate.detector.DetectorSet;
+import dev.koru.gate.detector.incident.CusumDetector;
+import dev.koru.gate.explanation.EvidenceBuilder;
 import dev.koru.gate.proto.StageRecord;
+import dev.koru.gate.scheduler.AnomalyFilter;
+import dev.koru.gate.scheduler.CanaryConfirmation;
+import dev.koru.gate.scheduler.ExperimentScheduler;
+import dev.koru.gate.scheduler.FloodReversal;
+import dev.koru.gate.scheduler.GrossHarmConfirmation;
+import dev.koru.gate.stage.Holds;
+import dev.koru.gate.stage.StageRows;
+import dev.koru.gate.stage.StageTests;
+import dev.koru.gate.stage.Stages;
+import dev.koru.gate.state.Conditions;
+import dev.koru.gate.state.Finding;
+import dev.koru.gate.state.RolloutContext;
+import dev.koru.gate.state.SavedRollout;
+import dev.koru.gate.state.StageState;
+import dev.koru.gate.step.Decision;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateHold;
@@ -21,7 +37,6 @@ final class DecisionPolicy {
     /** Operators are paged if most robots still lack the candidate this long after its stage began. */
     private static final long ACTIVATION_TIMEOUT_MILLIS = Duration.ofHours(1).toMillis();
 
-
     /** After a restart or an outage, the rules that hold a stage need this long to read the counts. */
     private static final long MIN_FRESH_MILLIS = 3000;
 
@@ -30,10 +45,10 @@ final class DecisionPolicy {
 
     private final RolloutContext context;
     private final StageState stage;
-    private final Monitors monitors;
+    private final DetectorSet detectorSet;
     private final EvidenceBuilder evidence;
-    private final Probes probes;
-    private final SuspicionFilter suspicionFilter;
+    private final ExperimentScheduler scheduler;
+    private final AnomalyFilter anomalyFilter;
     private final GrossHarmConfirmation grossHarm;
     private final CanaryConfirmation canaryHarm;
     private final Stages stages;
@@ -44,17 +59,18 @@ final class DecisionPolicy {
     private long freshSinceMillis = Long.MAX_VALUE;
     private long lastDecisionMillis;
 
-    DecisionPolicy(RolloutContext context, Monitors monitors, Probes probes, EvidenceBuilder evidence) {
+    DecisionPolicy(
+            RolloutContext context, DetectorSet detectorSet, ExperimentScheduler scheduler, EvidenceBuilder evidence) {
         this.context = context;
-        this.monitors = monitors;
-        this.probes = probes;
+        this.detectorSet = detectorSet;
+        this.scheduler = scheduler;
         this.evidence = evidence;
         stage = context.stage;
-        suspicionFilter = new SuspicionFilter(context);
-        grossHarm = new GrossHarmConfirmation(context, probes, evidence);
-        canaryHarm = new CanaryConfirmation(context, probes, evidence);
-        stages = new Stages(context, probes);
-        stageTests = new StageTests(context, probes);
+        anomalyFilter = new AnomalyFilter(context);
+        grossHarm = new GrossHarmConfirmation(context, scheduler, evidence);
+        canaryHarm = new CanaryConfirmation(context, scheduler, evidence);
+        stages = new Stages(context, scheduler);
+        stageTests = new StageTests(context, scheduler);
     }
 
     void setAdvanceListener(Runnable listener) {
@@ -65,7 +81,7 @@ final class DecisionPolicy {
     void restore(Set<String> changedKeys) {
         grossHarm.restore();
         canaryHarm.restore();
-        suspicionFilter.restore(changedKeys);
+        anomalyFilter.restore(changedKeys);
     }
 
     void recordFollowerTick(long nowMillis) {
@@ -83,15 +99,15 @@ final class DecisionPolicy {
     Optional<GateStep> decideStep(SavedRollout saved, long nowMillis, Conditions conditions, long seed) {
         freshSinceMillis = conditions.isDataFresh() ? Math.min(freshSinceMillis, nowMillis) : Long.MAX_VALUE;
         Decision decision = new Decision(context, evidence, conditions, seed);
-        actOnAlarms(decision);
+        actOnFindings(decision);
         if (conditions.isDataFresh() && !decision.isFinal()) {
             adoptSavedStage(saved);
-            probes.advanceProbes(decision);
+            scheduler.advanceProbes(decision);
             if (!decision.isFinal()) {
                 advanceStage(decision);
             }
         } else if (!decision.isFinal()) {
-            probes.advanceProbes(decision);
+            scheduler.advanceProbes(decision);
         }
         return decision.buildStep(saved.stepCount());
     }
@@ -99,7 +115,7 @@ final class DecisionPolicy {
     /** See {@link Gate#forceAdvance}. */
     GateStep forceAdvance(SavedRollout saved, Conditions conditions, long seed) {
         Decision decision = new Decision(context, evidence, conditions, seed);
-        monitors.criticalEvents.forEach(CriticalEvents::readChangedCohorts);
+        detectorSet.criticalEvents.forEach(CriticalEvents::readChangedCohorts);
         adoptSavedStage(saved);
         leaveStage(decision);
         return decision.buildStep(saved.stepCount()).orElseThrow();
@@ -108,21 +124,21 @@ final class DecisionPolicy {
     /** See {@link Gate#listRollbacks(long, boolean)}. */
     List<GateStep.Rollback> listRollbacks(long sinceMillis, boolean promotedElsewhere) {
         List<GateStep.Rollback> rollbacks = new ArrayList<>();
-        monitors.criticalEvents.forEach(events -> events.findEvidence(promotedElsewhere)
+        detectorSet.criticalEvents.forEach(events -> events.findEvidence(promotedElsewhere)
                 .ifPresent(found -> rollbacks.add(
                         GateStep.Rollback.newBuilder().setEvidence(found).build())));
-        List<Alarm> alarms = new ArrayList<>(grossHarm.listBlockedAlarms());
-        alarms.addAll(canaryHarm.listBlockedAlarms());
-        alarms.addAll(context.alarms.listAlarms(sinceMillis));
-        for (Alarm alarm : alarms) {
-            if (!alarm.isSuspicion()
-                    && context.streamEligible(alarm.scope()).findAny().isPresent()) {
+        List<Finding> findings = new ArrayList<>(grossHarm.listBlockedFindings());
+        findings.addAll(canaryHarm.listBlockedFindings());
+        findings.addAll(context.findings.listFindings(sinceMillis));
+        for (Finding finding : findings) {
+            if (!finding.isAnomaly()
+                    && context.streamEligible(finding.scope()).findAny().isPresent()) {
                 rollbacks.add(GateStep.Rollback.newBuilder()
-                        .setEvidence(evidence.describeAlarm(alarm))
+                        .setEvidence(evidence.describeFinding(finding))
                         .addAllCohortIds(
-                                context.isWholeRollout(alarm.scope())
+                                context.isWholeRollout(finding.scope())
                                         ? List.of()
-                                        : context.layout.listCohortIds(context.streamEligible(alarm.scope())))
+                                        : context.layout.listCohortIds(context.streamEligible(finding.scope())))
                         .build());
             }
         }
@@ -134,31 +150,32 @@ final class DecisionPolicy {
     }
 
     List<GateHold> listHolds(Conditions conditions) {
-        return new Holds(context).listHolds(conditions, monitors, probes, suspicionFilter, stages);
+        return new Holds(context).listHolds(conditions, detectorSet, scheduler, anomalyFilter, stages);
     }
 
-    private void actOnAlarms(Decision decision) {
-        for (CriticalEvents events : monitors.criticalEvents) {
+    private void actOnFindings(Decision decision) {
+        for (CriticalEvents events : detectorSet.criticalEvents) {
             events.readChangedCohorts();
             events.findEvidence(false).ifPresent(found -> decision.rollBack(context.layout.getFleetScope(), found));
         }
         grossHarm.runDueChecks(decision);
         canaryHarm.runDueChecks(decision);
-        List<Alarm> alarms = context.alarms.takeAlarms(alarm -> !FloodReversal.awaitsEvents(context, alarm));
-        if (!alarms.isEmpty() || suspicionFilter.hasDeferrals()) {
-            alarms.stream()
-                    .filter(alarm -> !alarm.isSuspicion())
-                    .sorted(Comparator.comparingInt(Alarm::scope).reversed())
-                    .forEach(alarm -> {
-                        if (!grossHarm.deferAlarm(alarm, decision) && !canaryHarm.deferAlarm(alarm, decision)) {
-                            decision.actOnAlarm(alarm);
+        List<Finding> findings =
+                context.findings.takeFindings(finding -> !FloodReversal.awaitsEvents(context, finding));
+        if (!findings.isEmpty() || anomalyFilter.hasDeferrals()) {
+            findings.stream()
+                    .filter(finding -> !finding.isAnomaly())
+                    .sorted(Comparator.comparingInt(Finding::scope).reversed())
+                    .forEach(finding -> {
+                        if (!grossHarm.deferFinding(finding, decision) && !canaryHarm.deferFinding(finding, decision)) {
+                            decision.actOnFinding(finding);
                         }
                     });
             if (!decision.isFinal()) {
-                List<Alarm> suspicions = suspicionFilter.selectDue(
-                        alarms.stream().filter(Alarm::isSuspicion).toList());
-                probes.startProbes(suspicions, decision);
-                suspicions.forEach(monitors.rateRule::followProbe);
+                List<Finding> anomalies = anomalyFilter.selectDue(
+                        findings.stream().filter(Finding::isAnomaly).toList());
+                scheduler.startProbes(anomalies, decision);
+                anomalies.forEach(detectorSet.rateRule::followProbe);
             }
         }
     }
@@ -176,28 +193,28 @@ final class DecisionPolicy {
     private void advanceStage(Decision decision) {
         long nowMillis = context.getTimeMillis();
         if (nowMillis >= nextPageCheckMillis) {
-            nextPageCheckMillis = nowMillis + Detectors.WINDOW_MILLIS;
+            nextPageCheckMillis = nowMillis + CusumDetector.WINDOW_MILLIS;
             reportOutages(decision);
         }
         if (stage.isPromoted()) {
             if (getWatchedMillis() >= context.layout.getSpec().getWatchMillis()
                     && !grossHarm.isOpen()
-                    && probes.endAllProbes(decision)) {
+                    && scheduler.endAllProbes(decision)) {
                 decision.endWatch();
             }
             return;
         }
-        monitors.denseLooks.saveProgress();
+        detectorSet.denseTests.saveProgress();
         stageTests.runDueTests(decision);
-        monitors.collectFindings(monitors.looks);
+        detectorSet.collectFindings(detectorSet.interimTests);
         if (nowMillis < nextAdvanceCheckMillis || decision.isFinal()) {
             return;
         }
         nextAdvanceCheckMillis = nowMillis
                 + Math.max(
                         MIN_CHECK_INTERVAL_MILLIS, Math.min(MAX_CHECK_INTERVAL_MILLIS, stage.getElapsedMillis() / 200));
-        monitors.savedWarnings.saveWarnings();
-        monitors.warmUpClock.saveExcusedTime();
+        detectorSet.savedWarnings.saveWarnings();
+        detectorSet.warmUpClock.saveExcusedTime();
         if (hasReadCounts() && stages.needsNewCanaries(decision)) {
             decision.getStep()
                     .setAdvance(GateStep.Advance.newBuilder()
@@ -207,8 +224,7 @@ final class DecisionPolicy {
             return;
         }
         stage.completeOrigin();
-        if (mayLeaveStage(decision)
-                && listHolds(decision.getConditions()).isEmpty()) {
+        if (mayLeaveStage(decision) && listHolds(decision.getConditions()).isEmpty()) {
             advanceListener.run();
             leaveStage(decision);
         }
@@ -241,7 +257,7 @@ final class DecisionPolicy {
     private void leaveStage(Decision decision) {
         if (stage.getIndex() >= 0 && stage.getSchedule().isLast()) {
             if (context.layout.getSpec().getWatchMillis() == 0) {
-                probes.abortAllProbes(decision);
+                scheduler.abortAllProbes(decision);
             }
             stages.promoteCandidate();
             decision.getStep().setPromote(true);
@@ -251,7 +267,7 @@ final class DecisionPolicy {
         if (stage.getIndex() >= 0) {
             advance.addAllEvidence(
                     new StageRows(context, evidence).listRows(new int[] {context.layout.getFleetScope()}, false));
-            monitors.learner.saveBaselines();
+            detectorSet.learner.saveBaselines();
         }
         decision.getStep()
                 .setAdvance(advance.addAllAddedCohortIds(context.layout.listCohortIds(
@@ -260,41 +276,43 @@ final class DecisionPolicy {
 
     private void reportOutages(Decision decision) {
         int fleet = context.layout.getFleetScope();
-        if (monitors.silenceRule.isFleetLost()) {
+        if (detectorSet.silenceRule.isFleetLost()) {
             decision.reportAlarm(
-                    Alarm.ofSuspicion(fleet, context.layout.findMetric(BuiltInMetrics.SILENCE), 1, 1),
+                    Finding.ofAnomaly(fleet, context.layout.findMetric(BuiltInMetrics.SILENCE), 1, 1),
                     "Most cohorts on the candidate have been silent for 10 minutes, and no controls show whether it is the cause.");
         }
-        monitors.shutdownRule
+        detectorSet
+                .shutdownRule
                 .findStoppedScope()
                 .ifPresent(
                         scope -> decision.reportAlarm(
-                                Alarm.ofSuspicion(scope, context.layout.findMetric(BuiltInMetrics.SILENCE), 1, 1),
+                                Finding.ofAnomaly(scope, context.layout.findMetric(BuiltInMetrics.SILENCE), 1, 1),
                                 "Most of these robots usually work around the clock, but have been shut down for 10 minutes. No controls show whether the candidate is the cause."));
-        if (probes.getProbes().isEmpty()) {
-            monitors.denseLooks
+        if (scheduler.getProbes().isEmpty()) {
+            detectorSet
+                    .denseTests
                     .streamExceededMetrics()
                     .forEach(
                             metric -> decision.reportAlarm(
-                                    Alarm.ofSuspicion(fleet, metric, 1, 1),
+                                    Finding.ofAnomaly(fleet, metric, 1, 1),
                                     "The canaries' values are beyond the limit, and too rare for a probe to show the cause. Advance with an override, or roll back."));
         }
         if (!stage.isPromoted() && !stages.allowsRedraw() && new Holds(context).hasLostAllCanaries()) {
             decision.reportAlarm(
-                    Alarm.ofRule(Evidence.Rule.RULE_NONE, fleet, context.layout.findMetric(BuiltInMetrics.CRASH), ""),
+                    Finding.ofRule(Evidence.Rule.RULE_NONE, fleet, context.layout.findMetric(BuiltInMetrics.CRASH), ""),
                     "All canaries have left the rollout, and the gate draws no others in shadow mode or in a pilot stage. Advance with an override, or roll back.");
         } else if (!stage.isPromoted() && hasReadCounts() && stages.needsLastControl()) {
             decision.reportAlarm(
-                    Alarm.ofRule(Evidence.Rule.RULE_NONE, fleet, context.layout.findMetric(BuiltInMetrics.CRASH), ""),
+                    Finding.ofRule(Evidence.Rule.RULE_NONE, fleet, context.layout.findMetric(BuiltInMetrics.CRASH), ""),
                     "The canaries have no robots, and a new draw would leave no control. Advance with an override, or roll back.");
         }
         if (!stage.isPromoted()
                 && !stage.isSwapping()
                 && stage.getElapsedMillis() >= ACTIVATION_TIMEOUT_MILLIS
-                && probes.getProbes().isEmpty()
+                && scheduler.getProbes().isEmpty()
                 && new Holds(context).isCandidateMissing()) {
             decision.reportAlarm(
-                    Alarm.ofSuspicion(fleet, context.layout.findMetric(BuiltInMetrics.CRASH), 1, 1),
+                    Finding.ofAnomaly(fleet, context.layout.findMetric(BuiltInMetrics.CRASH), 1, 1),
                     "An hour after the stage began, most of its robots do not run the candidate.");
         }
     }

@@ -2,16 +2,23 @@ package dev.koru.gate.rollout;
 
 import dev.koru.count.FleetCounts;
 import dev.koru.gate.design.GateCohort;
+import dev.koru.gate.detector.CriticalEvents;
+import dev.koru.gate.detector.DetectorSet;
+import dev.koru.gate.explanation.EvidenceBuilder;
 import dev.koru.gate.proto.GatePlan;
-import dev.koru.gate.proto.StageRecord;
-import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.gate.scheduler.ExperimentScheduler;
+import dev.koru.gate.scheduler.Probe;
+import dev.koru.gate.stage.StageRows;
+import dev.koru.gate.state.Conditions;
+import dev.koru.gate.state.Records;
+import dev.koru.gate.state.RolloutContext;
+import dev.koru.gate.state.SavedRollout;
+import dev.koru.gate.state.ScopeMapping;
+import dev.koru.gate.state.StageState;
+import dev.koru.gate.step.Decision;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateHold;
 import dev.koru.protocol.wire.GateStep;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -30,9 +37,9 @@ public final class Gate implements AutoCloseable {
     private final FleetCounts counts;
     private final RolloutContext context;
     private final StageState stage;
-    private final Monitors monitors;
+    private final DetectorSet detectorSet;
     private final EvidenceBuilder evidence;
-    private final Probes probes;
+    private final ExperimentScheduler scheduler;
     private final DecisionPolicy policy;
     private SavedRollout saved = SavedRollout.createInitial();
     private boolean stepPending;
@@ -48,13 +55,13 @@ public final class Gate implements AutoCloseable {
         counts.advanceTime(nowMillis);
         context = new RolloutContext(plan, counts);
         stage = context.stage;
-        monitors = new Monitors(context);
+        detectorSet = new DetectorSet(context);
         evidence = new EvidenceBuilder(context);
-        probes = new Probes(context, monitors.detectors, evidence);
-        policy = new DecisionPolicy(context, monitors, probes, evidence);
+        scheduler = new ExperimentScheduler(context, detectorSet.cusumDetector, evidence);
+        policy = new DecisionPolicy(context, detectorSet, scheduler, evidence);
         context.layout
                 .streamCohorts()
-                .forEach(cohort -> context.observations.getCohort(cohort).subscribe(monitors, cohort));
+                .forEach(cohort -> context.observations.getCohort(cohort).subscribe(detectorSet, cohort));
     }
 
     /** Returns whether a record holds cumulative counts, which have a meaning only for the partitions that they came from. */
@@ -83,19 +90,19 @@ public final class Gate implements AutoCloseable {
         stepPending = false;
         Set<String> changedKeys = context.records.replaceRecords(saved.records());
         ended = Decision.readNotices(context.records).getEnded();
-        monitors.learner.restore(changedKeys);
+        detectorSet.learner.restore(changedKeys);
         context.offsets.restore(changedKeys);
         stage.restore(changedKeys);
         context.assignments.restore(saved, changedKeys);
-        probes.restore(changedKeys);
+        scheduler.restore(changedKeys);
         policy.restore(changedKeys);
-        monitors.criticalEvents.forEach(events -> events.restore(changedKeys));
+        detectorSet.criticalEvents.forEach(events -> events.restore(changedKeys));
     }
 
     /** Runs the tests that are due, as a follower. Call it about every 50 ms. */
     public void observe(long nowMillis) {
         policy.recordFollowerTick(nowMillis);
-        runMonitors(nowMillis);
+        runDetectors(nowMillis);
     }
 
     /**
@@ -105,7 +112,7 @@ public final class Gate implements AutoCloseable {
      * @param seed fresh randomness for the draws that the step may hold
      */
     public Optional<GateStep> decide(long nowMillis, Conditions conditions, long seed) {
-        runMonitors(nowMillis);
+        runDetectors(nowMillis);
         policy.recordLeaderTick(nowMillis);
         if (stepPending || ended || saved.stageIndex() < 0) {
             return Optional.empty();
@@ -164,7 +171,7 @@ public final class Gate implements AutoCloseable {
     public void inheritScores(Gate previous) {
         if (ScopeMapping.isExtension(previous.context.layout, context.layout)) {
             context.inheritLogs(previous.context);
-            monitors.inheritScores(previous.monitors, new ScopeMapping(previous.context.layout, context.layout));
+            detectorSet.inheritScores(previous.detectorSet, new ScopeMapping(previous.context.layout, context.layout));
         }
     }
 
@@ -181,15 +188,16 @@ public final class Gate implements AutoCloseable {
 
     public Explanation explain(long nowMillis, Conditions conditions) {
         List<GateHold> holds = listHolds(nowMillis, conditions);
-        List<Explanation.OpenProbe> openProbes = probes.getProbes().stream()
+        List<Explanation.OpenProbe> openProbes = scheduler.getProbes().stream()
                 .map(probe -> new Explanation.OpenProbe(
                         probe.state.getStartMillis(),
                         probe.state.getFinishedPeriodCount(),
                         context.layout.listCohortIds(probe.streamCohorts()),
-                        probes.describeProbe(probe)))
+                        scheduler.describeProbe(probe)))
                 .toList();
         List<Evidence> rows = new StageRows(context, evidence).listRows(context.layout.listPooledScopes(), true);
-        monitors.cohortRule
+        detectorSet
+                .cohortRule
                 .listWarnings()
                 .forEach(warning -> rows.add(evidence.describeTest(warning.cohort(), warning.metric(), null, false)
                         .setHarmProgress(Math.min(1, warning.progress()))
@@ -202,14 +210,14 @@ public final class Gate implements AutoCloseable {
     public void close() {
         context.layout
                 .streamCohorts()
-                .forEach(cohort -> context.observations.getCohort(cohort).unsubscribe(monitors));
+                .forEach(cohort -> context.observations.getCohort(cohort).unsubscribe(detectorSet));
     }
 
-    private void runMonitors(long nowMillis) {
+    private void runDetectors(long nowMillis) {
         counts.advanceTime(nowMillis);
         if (!ended) {
-            monitors.runDueChecks();
-            probes.getProbes().forEach(Probe::observeSwitches);
+            detectorSet.runDueChecks();
+            scheduler.getProbes().forEach(Probe::observeSwitches);
         }
     }
 }

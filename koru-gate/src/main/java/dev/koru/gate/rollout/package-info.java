@@ -1,2 +1,2 @@
-/** The gate of one rollout: its stages, tests, detectors and probes. {@link dev.koru.gate.rollout.Gate} is the entry. */
+/** The gate of one rollout, and the policy that turns findings into its steps. */
 package dev.koru.gate.rollout;

@@ -5,6 +5,7 @@ import static dev.koru.gate.rollout.SimulatedFleet.multiplyTakeovers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import dev.koru.gate.detector.incident.FloodCounts;
 import dev.koru.gate.proto.GateSpec;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;

@@ -3,6 +3,14 @@ package dev.koru.gate.rollout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.count.FleetCounts;
+import dev.koru.gate.detector.DetectorSet;
+import dev.koru.gate.explanation.EvidenceBuilder;
+import dev.koru.gate.scheduler.ExperimentScheduler;
+import dev.koru.gate.stage.Stages;
+import dev.koru.gate.state.Conditions;
+import dev.koru.gate.state.Finding;
+import dev.koru.gate.state.RolloutContext;
+import dev.koru.gate.step.Decision;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -20,13 +28,13 @@ class FrozenProbeTest {
         context.stage.restore(keys);
         context.assignments.restore(fleet.gate.getSaved(), keys);
         EvidenceBuilder evidence = new EvidenceBuilder(context);
-        Probes probes = new Probes(context, new Monitors(context).detectors, evidence);
+        ExperimentScheduler probes = new ExperimentScheduler(context, new DetectorSet(context).cusumDetector, evidence);
         Conditions otherSitesFrozen = new Conditions(0, true, false, false, Set.of(1, 2));
         assertThat(new Stages(context, probes).isClearOfFreezes(otherSitesFrozen))
                 .isTrue();
 
         probes.startProbes(
-                List.of(Alarm.ofSuspicion(context.layout.getSite(0), 0, 30, 10)),
+                List.of(Finding.ofAnomaly(context.layout.getSite(0), 0, 30, 10)),
                 new Decision(context, evidence, otherSitesFrozen, 1));
 
         assertThat(new Stages(context, probes).isClearOfFreezes(otherSitesFrozen))

@@ -10,6 +10,8 @@ import dev.koru.count.history.FleetHistory;
 import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.design.Planner;
 import dev.koru.gate.proto.GatePlan;
+import dev.koru.gate.state.Conditions;
+import dev.koru.gate.state.SavedRollout;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.gate.design.GateCohort;
+import dev.koru.gate.detector.incident.CusumDetector;
 import dev.koru.gate.proto.GateSpec;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
@@ -154,7 +155,8 @@ class InterruptedConfirmationTest {
         takenIds.set(0, 36);
         fleet.gate.setExcludedCohorts(takenIds);
         fleet.setBehavior(robot -> robot.takeoverFactor = robot.onCandidate ? 1 : 10);
-        fleet.runFor(Duration.ofMillis(2 * Detectors.WINDOW_MILLIS - fleet.nowMillis % Detectors.WINDOW_MILLIS));
+        fleet.runFor(
+                Duration.ofMillis(2 * CusumDetector.WINDOW_MILLIS - fleet.nowMillis % CusumDetector.WINDOW_MILLIS));
         fleet.gate.setExcludedCohorts(new BitSet());
         fleet.setBehavior(robot -> {});
         fleet.runFor(Duration.ofMinutes(1));

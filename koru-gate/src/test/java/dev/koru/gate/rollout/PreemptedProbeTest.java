@@ -5,6 +5,7 @@ import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static dev.koru.gate.rollout.SimulatedFleet.multiplyTakeovers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.gate.state.Conditions;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;
 import java.util.List;

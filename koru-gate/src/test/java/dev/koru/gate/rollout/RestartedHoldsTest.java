@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.koru.count.FleetCounts;
 import dev.koru.count.proto.CountUpdate;
 import dev.koru.gate.proto.GateSpec;
+import dev.koru.gate.state.Conditions;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.GateHold;
 import dev.koru.protocol.wire.GateStep;

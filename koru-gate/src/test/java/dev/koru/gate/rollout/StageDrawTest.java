@@ -10,6 +10,7 @@ import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.offline.OfflineGate;
 import dev.koru.gate.proto.GatePlan;
 import dev.koru.gate.proto.GateSpec;
+import dev.koru.gate.state.Conditions;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;
 import java.util.List;

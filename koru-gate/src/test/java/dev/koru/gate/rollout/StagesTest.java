@@ -5,6 +5,7 @@ import static dev.koru.gate.rollout.SimulatedFleet.multiplyTakeovers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.gate.proto.GateSpec;
+import dev.koru.gate.state.Conditions;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateHold;
 import dev.koru.protocol.wire.GateStep;

@@ -9,6 +9,8 @@ import dev.koru.count.FleetCounts;
 import dev.koru.gate.experiment.Draw;
 import dev.koru.gate.experiment.Period;
 import dev.koru.gate.proto.GateSpec;
+import dev.koru.gate.state.Conditions;
+import dev.koru.gate.state.RolloutContext;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.GateHold;
 import dev.koru.protocol.wire.GateStep;

@@ -4,6 +4,7 @@ import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.count.FleetCounts;
+import dev.koru.gate.state.RolloutContext;
 import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.count.FleetCounts;
 import dev.koru.gate.design.GateCohort;
+import dev.koru.gate.scheduler.Probe;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;

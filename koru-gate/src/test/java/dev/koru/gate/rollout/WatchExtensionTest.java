@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.koru.count.FleetCounts;
 import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.design.Layout;
+import dev.koru.gate.state.SavedRollout;
 import dev.koru.protocol.wire.Scope;
 import java.time.Duration;
 import java.util.BitSet;

@@ -10,6 +10,8 @@ import dev.koru.count.FleetCounts;
 import dev.koru.count.history.FleetHistory;
 import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.design.Planner;
+import dev.koru.gate.state.RolloutContext;
+import dev.koru.gate.state.WorkLog;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -1,0 +1,2 @@
+/** Detectors of crashes, silence, restarts and shutdowns. */
+package dev.koru.gate.detector.availability;

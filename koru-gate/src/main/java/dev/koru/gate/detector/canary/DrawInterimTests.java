@@ -1,0 +1,269 @@
+package dev.koru.gate.detector.canary;
+
+import dev.koru.gate.design.ErrorBudget;
+import dev.koru.gate.design.Layout;
+import dev.koru.gate.design.Tolerances;
+import dev.koru.gate.detector.FindingBuffer;
+import dev.koru.gate.experiment.CountSample;
+import dev.koru.gate.experiment.Draw;
+import dev.koru.gate.experiment.Origin;
+import dev.koru.gate.experiment.Period;
+import dev.koru.gate.state.EventLog;
+import dev.koru.gate.state.Experiment;
+import dev.koru.gate.state.Finding;
+import dev.koru.gate.state.RolloutContext;
+import dev.koru.gate.state.WorkLog;
+import dev.koru.protocol.wire.Evidence;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The look tests of one stage's draw, for each pooled scope and incident metric. Windows of many lengths repeat back to
+ * back, and each end of a window is a look at the events in it. A look's level follows from its time alone, so every
+ * replica makes the same looks, and skipping one is safe.
+ *
+ * <p>In a later stage, the looks omit the controls that have become canaries. They then compare canaries that switched long ago
+ * with cohorts that never did, so a restart that helps for a while neither hides harm nor imitates it.
+ */
+final class DrawInterimTests {
+    private static final double FIRST_WINDOW_EVENT_COUNT = 0.5;
+    private static final double WINDOW_GROWTH = 1.25;
+
+    /** However rare a metric was, the candidate can make it frequent. */
+    private static final double MAX_FIRST_WINDOW_MILLIS = 20_000;
+
+    /** The first look of a window gets three quarters of its level. */
+    private static final double HALF_LEVEL_LOOK_COUNT = 1.0 / 3;
+
+    /** A follower learns of an origin after the leader. Within this time, it still makes the first looks. */
+    private static final long MAX_CATCH_UP_MILLIS = 10_000;
+
+    private static final class ScopeTest {
+        final int scope;
+        final int metric;
+        int firstWindow;
+        double windowLevel;
+        double canaryShare;
+
+        /** The events on controls and on canaries. */
+        final int[] armCounts = new int[2];
+
+        /** By window, the two counts when it began. */
+        final int[] startCounts;
+
+        ScopeTest(int scope, int metric, int windowCount) {
+            this.scope = scope;
+            this.metric = metric;
+            startCounts = new int[2 * windowCount];
+        }
+    }
+
+    private final RolloutContext context;
+    private final FindingBuffer findingBuffer;
+    private final int stageIndex;
+    private final int currentStageIndex;
+    private final BitSet omittedRows = new BitSet();
+    private final Experiment experiment;
+    private final Period period;
+    private final Origin origin;
+    private final int[] rowsByCohort;
+    private final long[] windowMillis;
+    private final long[] windowEndMillis;
+    private final List<ScopeTest> tests = new ArrayList<>();
+    private final @Nullable ScopeTest[] testsByScopeAndMetric;
+    private long nextLookMillis;
+
+    DrawInterimTests(RolloutContext context, FindingBuffer findingBuffer, int stageIndex, Origin origin) {
+        this.context = context;
+        this.findingBuffer = findingBuffer;
+        this.stageIndex = stageIndex;
+        this.origin = origin;
+        experiment = context.stage.getDraws().get(stageIndex);
+        period = experiment.getPeriod();
+        Layout layout = context.layout;
+        rowsByCohort = new int[layout.getCohortCount()];
+        Arrays.fill(rowsByCohort, -1);
+        IntStream.range(0, period.getDraw().getDrawnCount())
+                .forEach(row -> rowsByCohort[period.getDraw().getCohorts()[row]] = row);
+        currentStageIndex = context.stage.getIndex();
+        IntStream.range(0, period.getDraw().getDrawnCount())
+                .filter(row -> currentStageIndex > stageIndex
+                        && !period.getDraw().isCanary(row)
+                        && context.assignments.isCanary(period.getDraw().getCohorts()[row]))
+                .forEach(omittedRows::set);
+        long longestMillis = context.stage.getRecord().getLongestWindowMillis(stageIndex);
+        // Windows of whole seconds would all end together, and evidence that just misses a look would wait for a
+        // second.
+        windowMillis = DoubleStream.iterate(
+                        1000, millis -> millis <= (double) longestMillis, millis -> millis * WINDOW_GROWTH)
+                .mapToLong(Math::round)
+                .toArray();
+        boolean catchesUp = context.getTimeMillis() - origin.getTimeMillis() < MAX_CATCH_UP_MILLIS;
+        windowEndMillis = Arrays.stream(windowMillis)
+                .map(millis -> catchesUp ? origin.getTimeMillis() + millis : computeNextEndMillis(millis))
+                .toArray();
+        testsByScopeAndMetric = new ScopeTest[getTestIndex(layout.getScopeCount(), 0)];
+        double[] canaryProbabilities = period.getDraw().computeCanaryProbabilities();
+        for (int scope : layout.listPooledScopes()) {
+            IntStream.range(0, layout.getIncidentMetricCount())
+                    .forEach(metric -> planTest(scope, metric, canaryProbabilities));
+        }
+        if (catchesUp) {
+            IntStream.range(0, layout.getIncidentMetricCount())
+                    .forEach(metric -> context.eventLog.visitEvents(
+                            metric,
+                            origin.getTimeMillis(),
+                            (timeMillis, cohort, flags) ->
+                                    addEvent(cohort, metric, (flags & EventLog.IN_WASHOUT) != 0)));
+        }
+    }
+
+    boolean isCurrent(Origin currentOrigin) {
+        return origin.equals(currentOrigin) && currentStageIndex == context.stage.getIndex();
+    }
+
+    void addEvent(int cohort, int metric, boolean inWashout) {
+        int row = rowsByCohort[cohort];
+        if (row < 0 || omittedRows.get(row) || (inWashout && period.getDraw().isCanary(row))) {
+            return;
+        }
+        int[] scopes = context.layout.getScopes(cohort);
+        for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
+            ScopeTest test = testsByScopeAndMetric[getTestIndex(scopes[position], metric)];
+            if (test != null) {
+                test.armCounts[period.getDraw().isCanary(row) ? 1 : 0]++;
+            }
+        }
+    }
+
+    void runDueLooks() {
+        if (context.getTimeMillis() < nextLookMillis) {
+            return;
+        }
+        nextLookMillis = Long.MAX_VALUE;
+        boolean significant = false;
+        for (int window = 0; window < windowMillis.length; window++) {
+            if (context.getTimeMillis() >= windowEndMillis[window]) {
+                for (ScopeTest test : tests) {
+                    significant = significant || (window >= test.firstWindow && runLook(test, window));
+                    System.arraycopy(test.armCounts, 0, test.startCounts, 2 * window, 2);
+                }
+                windowEndMillis[window] = computeNextEndMillis(windowMillis[window]);
+            }
+            nextLookMillis = Math.min(nextLookMillis, windowEndMillis[window]);
+        }
+    }
+
+    private int getTestIndex(int scope, int metric) {
+        return (scope - context.layout.getFirstPooledScope()) * context.layout.getIncidentMetricCount() + metric;
+    }
+
+    private long computeNextEndMillis(long lengthMillis) {
+        return origin.getTimeMillis()
+                + (Math.max(0, context.getTimeMillis() - origin.getTimeMillis()) / lengthMillis + 1) * lengthMillis;
+    }
+
+    private void planTest(int scope, int metric, double[] canaryProbabilities) {
+        Draw draw = period.getDraw();
+        double meanCanaryRate = 0;
+        double testedRate = 0;
+        double canaryRate = 0;
+        for (int cohort : context.layout.getMembers(scope)) {
+            int row = rowsByCohort[cohort];
+            if (row >= 0) {
+                double rate = period.getDebouncedRate(metric, row)
+                        * (period.getWorkingCount(row) > 0
+                                ? period.getWorkingCount(row)
+                                : context.layout.getRobotCount(cohort));
+                canaryRate += draw.isCanary(row) ? rate : 0;
+                meanCanaryRate += canaryProbabilities[row] * rate;
+                testedRate += omittedRows.get(row) ? 0 : rate;
+            }
+        }
+        // The windows must not depend on the draw, so they follow the mean over all draws.
+        double shortestMillis = 1000 * FIRST_WINDOW_EVENT_COUNT / meanCanaryRate;
+        ScopeTest test = new ScopeTest(scope, metric, windowMillis.length);
+        test.firstWindow = (int) Arrays.stream(windowMillis)
+                .filter(millis -> (double) millis < Math.min(shortestMillis, MAX_FIRST_WINDOW_MILLIS))
+                .count();
+        test.windowLevel = context.budget.getLookLevel(stageIndex, scope, metric)
+                / Math.max(1, windowMillis.length - test.firstWindow);
+        test.canaryShare = canaryRate / testedRate;
+        if (canaryRate > 0 && test.canaryShare < 1 - 1e-9) {
+            tests.add(test);
+            testsByScopeAndMetric[getTestIndex(scope, metric)] = test;
+        }
+    }
+
+    private boolean runLook(ScopeTest test, int window) {
+        int canaryCount = test.armCounts[1] - test.startCounts[2 * window + 1];
+        long startMillis = windowEndMillis[window] - windowMillis[window];
+        if (canaryCount == 0 || startMillis < context.eventLog.getCompleteSinceMillis(test.metric)) {
+            return false;
+        }
+        double toleratedRatio = Tolerances.getToleratedRatio(context.layout.getMetric(test.metric));
+        long lookNumber = (windowEndMillis[window] - origin.getTimeMillis()) / windowMillis[window];
+        double level = test.windowLevel * ErrorBudget.getSeriesShare((double) lookNumber, HALF_LEVEL_LOOK_COUNT);
+        if (!isWorthComputing(
+                        canaryCount / toleratedRatio,
+                        test.armCounts[0] - test.startCounts[2 * window],
+                        test.canaryShare,
+                        level)
+                || computePValue(
+                                test,
+                                startMillis,
+                                toleratedRatio,
+                                context.createLookRandom(startMillis + window, test.scope, test.metric))
+                        > level) {
+            return false;
+        }
+        int scope = new RateComparison(context, test.metric, startMillis, cohort -> 1).narrowScope(test.scope);
+        findingBuffer.add(Finding.ofExperiment(Evidence.Rule.RULE_LOOK, scope, test.metric, experiment));
+        return true;
+    }
+
+    /** Saves time: false if the binomial log likelihood ratio is under half of what {@code level} needs. */
+    private static boolean isWorthComputing(double canaryCount, double controlCount, double canaryShare, double level) {
+        double expectedCount = (canaryCount + controlCount) * canaryShare;
+        return canaryCount > expectedCount
+                && canaryCount * Math.log(canaryCount / expectedCount)
+                                + (controlCount > 0
+                                        ? controlCount
+                                                * Math.log(controlCount / (canaryCount + controlCount - expectedCount))
+                                        : 0)
+                        >= -Math.log(level) / 2;
+    }
+
+    private double computePValue(ScopeTest test, long startMillis, double toleratedRatio, RandomGenerator random) {
+        int[] counts = new int[period.getDraw().getDrawnCount()];
+        context.eventLog.visitEvents(test.metric, startMillis, (timeMillis, cohort, flags) -> {
+            int row = rowsByCohort[cohort];
+            if (row >= 0
+                    && !omittedRows.get(row)
+                    && ((flags & EventLog.IN_WASHOUT) == 0 || !period.getDraw().isCanary(row))) {
+                counts[row]++;
+            }
+        });
+        WorkLog.Interval interval = context.workLog.getInterval(startMillis);
+        double[] seconds = IntStream.range(0, counts.length)
+                .mapToDouble(row -> omittedRows.get(row)
+                        ? 0
+                        : interval.getWorkingSeconds(period.getDraw().getCohorts()[row]))
+                .toArray();
+        CountSample sample = new CountSample(
+                period,
+                test.metric,
+                context.selectTested(test.scope),
+                row -> counts[row],
+                row -> period.getDebouncedRate(test.metric, row) * seconds[row]);
+        sample.cancelRatio(toleratedRatio, random);
+        sample.equalizeWork(period.compareExposure(test.metric, origin, row -> seconds[row]), random);
+        return sample.computePValue(1, omittedRows::get);
+    }
+}

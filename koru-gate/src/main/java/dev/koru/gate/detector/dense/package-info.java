@@ -1,0 +1,2 @@
+/** Detectors of changes in completions and measured values. */
+package dev.koru.gate.detector.dense;

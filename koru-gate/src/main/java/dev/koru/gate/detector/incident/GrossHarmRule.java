@@ -1,0 +1,333 @@
+package dev.koru.gate.detector.incident;
+
+import dev.koru.count.CohortCounts;
+import dev.koru.count.RecentTotals;
+import dev.koru.gate.design.Baselines;
+import dev.koru.gate.design.Layout;
+import dev.koru.gate.detector.Cusum;
+import dev.koru.gate.detector.Detector;
+import dev.koru.gate.detector.FindingBuffer;
+import dev.koru.gate.detector.canary.RiseAttribution;
+import dev.koru.gate.state.EventLog;
+import dev.koru.gate.state.Finding;
+import dev.koru.gate.state.RolloutContext;
+import dev.koru.gate.state.WorkLog;
+import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.wire.Evidence;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * Rolls back, without an experiment, when a pooled scope suddenly has several times its recent rate at four or more sites.
+ * It sees every cohort on the candidate, in every stage and in probes. It is outside the error budget: an unrelated rise
+ * of that size, at a time without controls, rolls back a good model.
+ */
+public final class GrossHarmRule implements Detector {
+    private static final double NULL_RATIO = 4;
+    private static final int MIN_SITE_EVENT_LIMIT = 5;
+    private static final int MANY_SITE_COUNT = 20;
+    private static final double LEVEL_DEVIATIONS = 1.5;
+    private static final double CLOSE_SCORE = 4;
+
+    private static final long PRECEDING_SECONDS = 30;
+    private static final double MAX_PRECEDING_RISE = 2;
+
+    /** Controls explain a rise if they have at least this many events, and a third of the candidate's ratio. */
+    private static final int MIN_EXPLAINING_EVENT_COUNT = 4;
+
+    private final class ScopeState {
+        final Cusum cusum = new Cusum();
+        final BacklogDrain backlog = new BacklogDrain(cusum);
+
+        /** By site: the run in which it last had an event, and its events in that run. A run ends at a score of 0. */
+        final int[] siteCounts = new int[2 * layout.getSiteCount()];
+
+        int runNumber;
+
+        double rate;
+
+        /** The highest rate of the run. Robots that have left the candidate since were no controls. */
+        double runRate;
+
+        /** The scope's observed over expected events in the last window, on all models; at least 1. */
+        double level = 1;
+
+        int windowCount;
+
+        // The scope's counted events and working time before the event log began, and the events that the baselines
+        // predict for it.
+        double earlierCount;
+        double earlierSeconds;
+        double earlierExpectedCount;
+
+        boolean isClose() {
+            return cusum.getScore() >= CLOSE_SCORE;
+        }
+
+        void setLevel(double count, double expectedCount) {
+            level = Math.max(1, (count + Baselines.PRIOR_EVENT_COUNT) / (expectedCount + Baselines.PRIOR_EVENT_COUNT));
+            updateDrainRate();
+        }
+
+        void updateDrainRate() {
+            cusum.setDrainRate(NULL_RATIO * level * Math.max(0, rate), context.getTimeSeconds());
+        }
+    }
+
+    private final RolloutContext context;
+    private final FindingBuffer findingBuffer = new FindingBuffer();
+    private final Layout layout;
+    private final int metricCount;
+    private final int silenceMetric;
+    private final ScopeState[] detectors;
+    private final float[] cohortRates;
+    private final Set<Integer> alarms = new TreeSet<>(Comparator.reverseOrder());
+    private long windowStartMillis;
+    private final BitSet readCohorts = new BitSet();
+    private boolean windowFinished;
+
+    public GrossHarmRule(RolloutContext context) {
+        this.context = context;
+        layout = context.layout;
+        metricCount = layout.getIncidentMetricCount();
+        silenceMetric = layout.findMetric(BuiltInMetrics.SILENCE);
+        detectors = IntStream.range(0, getIndex(layout.getScopeCount(), 0))
+                .mapToObj(index -> new ScopeState())
+                .toArray(ScopeState[]::new);
+        cohortRates = new float[layout.getCohortCount() * metricCount];
+        windowStartMillis = context.getTimeMillis();
+        layout.streamCohorts().forEach(this::addEarlierTotals);
+    }
+
+    /** Starts the levels from what {@code cohort} had before this gate saw it. Does nothing until it is published, or a second time. */
+    public void addEarlierTotals(int cohort) {
+        CohortCounts counts = context.observations.getCohort(cohort);
+        if (windowFinished || readCohorts.get(cohort) || !counts.isKnown()) {
+            return;
+        }
+        readCohorts.set(cohort);
+        RecentTotals recent = counts.getRecentTotals();
+        // A controller that has just started has only the cumulative counts.
+        boolean hasRecent = recent.getWorkingSeconds()
+                >= PRECEDING_SECONDS * Math.max(1, context.observations.getWorkingCount(cohort));
+        double seconds = hasRecent ? recent.getWorkingSeconds() : counts.getWorkingSeconds();
+        int[] scopes = layout.getScopes(cohort);
+        for (int metric = 0; metric < metricCount; metric++) {
+            int metricId = layout.getMetricId(metric);
+            double count = hasRecent ? recent.getEventCount(metricId) : (double) counts.getEventCount(metricId);
+            for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
+                ScopeState detector = detectors[getIndex(scopes[position], metric)];
+                detector.earlierCount += count;
+                detector.earlierSeconds += seconds;
+                detector.earlierExpectedCount += context.baselines.getRate(metric, cohort) * seconds;
+                detector.setLevel(detector.earlierCount, detector.earlierExpectedCount);
+            }
+        }
+    }
+
+    /** Adds a counted event to the levels, unless it may be the harm of another rollout's model. */
+    public void addLevelEvent(int cohort, int metric, boolean onCandidate) {
+        if (!onCandidate && context.assignments.isExcluded(cohort)) {
+            return;
+        }
+        int[] scopes = layout.getScopes(cohort);
+        for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
+            detectors[getIndex(scopes[position], metric)].windowCount++;
+        }
+    }
+
+    public void addCandidateEvent(int cohort, int metric) {
+        int[] scopes = layout.getScopes(cohort);
+        int siteIndex = 2 * (scopes[Layout.SITE_POSITION] - layout.getCohortCount());
+        // Outages of power and networks silence many sites at once.
+        for (int position = Layout.FIRST_POOLED_POSITION;
+                position < scopes.length && metric != silenceMetric;
+                position++) {
+            ScopeState detector = detectors[getIndex(scopes[position], metric)];
+            if (detector.cusum.advanceTime(context.getTimeSeconds())) {
+                detector.runNumber++;
+                detector.runRate = 0;
+            }
+            detector.runRate = Math.max(detector.runRate, detector.rate);
+            int siteCount =
+                    detector.siteCounts[siteIndex] == detector.runNumber ? detector.siteCounts[siteIndex + 1] : 0;
+            if (siteCount < MIN_SITE_EVENT_LIMIT || siteCount < computeSiteEventLimit(detector.cusum)) {
+                detector.siteCounts[siteIndex] = detector.runNumber;
+                detector.siteCounts[siteIndex + 1] = siteCount + 1;
+                detector.backlog.addEvent(context.getTimeSeconds());
+                if (detector.cusum.getScore() >= Cusum.THRESHOLD) {
+                    alarms.add(getIndex(scopes[position], metric));
+                }
+            }
+        }
+    }
+
+    /** At a high rate, five events from every site would not even cover the drain. */
+    private double computeSiteEventLimit(Cusum cusum) {
+        return layout.getSiteCount() >= MANY_SITE_COUNT ? 6 * cusum.getDrainRate() / layout.getSiteCount() : 0;
+    }
+
+    void addBacklog(int cohort, int metric, double expectedCount) {
+        int[] scopes = layout.getScopes(cohort);
+        for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
+            ScopeState detector = detectors[getIndex(scopes[position], metric)];
+            detector.backlog.drainBacklog(NULL_RATIO * detector.level * expectedCount, context.getTimeSeconds());
+        }
+    }
+
+    /** Sets the expected events per second of a cohort's robots on the candidate. */
+    void setRate(int cohort, int metric, double rate) {
+        double change = (double) (float) rate - cohortRates[cohort * metricCount + metric];
+        cohortRates[cohort * metricCount + metric] = (float) rate;
+        int[] scopes = layout.getScopes(cohort);
+        for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length && change != 0; position++) {
+            ScopeState detector = detectors[getIndex(scopes[position], metric)];
+            detector.rate += change;
+            detector.updateDrainRate();
+        }
+    }
+
+    boolean isClose(int scope, int metric) {
+        return IntStream.of(scope, layout.getFleetScope())
+                        .mapToObj(tested -> detectors[getIndex(tested, metric)])
+                        .anyMatch(ScopeState::isClose)
+                && layout.getSiteCount() >= 4;
+    }
+
+    @Override
+    public List<Finding> detectFindings() {
+        confirmAlarms();
+        return findingBuffer.drain();
+    }
+
+    /** Raises the alarms that still stand, now that the working time that came with their events has drained. */
+    private void confirmAlarms() {
+        if (alarms.isEmpty()) {
+            return;
+        }
+        for (int index : alarms) {
+            int scope = layout.getFirstPooledScope() + index / metricCount;
+            int metric = index % metricCount;
+            ScopeState detector = detectors[index];
+            if (detector.cusum.getScore() >= Cusum.THRESHOLD) {
+                if (isSudden(detector, scope, metric) && !isSharedByControls(detector, scope, metric)) {
+                    findingBuffer.add(createFinding(detector, scope, metric));
+                }
+                detector.backlog.resetScore();
+            }
+        }
+        alarms.clear();
+    }
+
+    public void finishWindow() {
+        windowFinished = true;
+        WorkLog.Interval window = context.workLog.getInterval(windowStartMillis);
+        windowStartMillis = context.getTimeMillis();
+        double[] expectedCounts = new double[detectors.length];
+        for (int cohort = 0; cohort < layout.getCohortCount(); cohort++) {
+            double seconds = context.assignments.isExcluded(cohort)
+                    ? window.getModelSeconds(cohort, true)
+                    : window.getWorkingSeconds(cohort);
+            int[] scopes = layout.getScopes(cohort);
+            for (int metric = 0; metric < metricCount; metric++) {
+                for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
+                    expectedCounts[getIndex(scopes[position], metric)] +=
+                            context.baselines.getRate(metric, cohort) * seconds;
+                }
+            }
+        }
+        for (int index = 0; index < detectors.length; index++) {
+            ScopeState detector = detectors[index];
+            detector.setLevel(detector.windowCount, expectedCounts[index]);
+            detector.windowCount = 0;
+            // A rise that takes this long is not sudden, and may be an error in a rare metric's baseline.
+            if (detector.cusum.getDurationSeconds() * 1000 > 2 * CusumDetector.WINDOW_MILLIS) {
+                detector.backlog.resetScore();
+            }
+        }
+    }
+
+    private int getIndex(int scope, int metric) {
+        return (scope - layout.getFirstPooledScope()) * metricCount + metric;
+    }
+
+    /** The level lags by minutes. Meanwhile, a rise to about the null ratio would reach the threshold by chance. */
+    private boolean isSudden(ScopeState detector, int scope, int metric) {
+        long runStartMillis = context.getTimeMillis() - Math.round(1000 * detector.cusum.getDurationSeconds());
+        int[] count = new int[1];
+        context.eventLog.visitEvents(
+                metric,
+                runStartMillis - 1000 * PRECEDING_SECONDS,
+                (timeMillis, cohort, flags) -> count[0] +=
+                        timeMillis < runStartMillis && (flags & EventLog.TIMELY) != 0 && layout.isMember(cohort, scope)
+                                ? 1
+                                : 0);
+        // The time before the log began was not quiet, but had the earlier rate.
+        double missingSeconds = Math.max(
+                0,
+                Math.min(
+                        PRECEDING_SECONDS,
+                        PRECEDING_SECONDS
+                                - (double) (runStartMillis - context.eventLog.getCompleteSinceMillis(metric)) / 1000));
+        double precedingCount = count[0]
+                + missingSeconds
+                        * detector.earlierCount
+                        / Math.max(1, detector.earlierSeconds)
+                        * Arrays.stream(layout.getMembers(scope))
+                                .map(context.observations::getWorkingCount)
+                                .sum();
+        return precedingCount - Math.sqrt(precedingCount)
+                <= MAX_PRECEDING_RISE * detector.level * PRECEDING_SECONDS * sumUsualRates(scope, metric);
+    }
+
+    private double sumUsualRates(int scope, int metric) {
+        return Arrays.stream(layout.getMembers(scope))
+                .mapToDouble(cohort ->
+                        context.baselines.getRate(metric, cohort) * context.observations.getUsualWorkingCount(cohort))
+                .sum();
+    }
+
+    /** Unless the rise is overwhelming, the alarm has the levels that a {@code GrossHarmConfirmation} needs. */
+    private Finding createFinding(ScopeState detector, int scope, int metric) {
+        String note = "The rate rose to several times its recent level at four or more sites.";
+        double count = countRunEvents(detector, scope, metric)[1];
+        double expectedCount = Math.max(1e-3, detector.runRate * detector.cusum.getDurationSeconds());
+        // The run was selected for its high rate, so a lower bound decides.
+        return count - LEVEL_DEVIATIONS * Math.sqrt(count)
+                        >= RiseAttribution.OVERWHELMING_RATIO * detector.level * expectedCount
+                ? Finding.ofRule(Evidence.Rule.RULE_GROSS_HARM, scope, metric, note)
+                : new Finding(
+                        Evidence.Rule.RULE_GROSS_HARM,
+                        scope,
+                        metric,
+                        count / expectedCount,
+                        detector.level,
+                        null,
+                        note);
+    }
+
+    /** Returns the timely events of the current run, on the old model and on the candidate. */
+    private int[] countRunEvents(ScopeState detector, int scope, int metric) {
+        int[] counts = new int[2];
+        context.eventLog.visitEvents(
+                metric,
+                context.getTimeMillis() - Math.round(1000 * detector.cusum.getDurationSeconds()),
+                (timeMillis, cohort, flags) -> counts[flags & EventLog.ON_CANDIDATE] +=
+                        (flags & EventLog.TIMELY) != 0 && layout.isMember(cohort, scope) ? 1 : 0);
+        return counts;
+    }
+
+    private boolean isSharedByControls(ScopeState detector, int scope, int metric) {
+        int[] counts = countRunEvents(detector, scope, metric);
+        double controlRate = sumUsualRates(scope, metric) - detector.runRate;
+        // A few cohorts on the old model are no controls: at 100%, they are there because they were suspected.
+        return controlRate >= detector.runRate / 10
+                && counts[0] >= MIN_EXPLAINING_EVENT_COUNT
+                && 3 * counts[0] * detector.runRate >= counts[1] * controlRate;
+    }
+}

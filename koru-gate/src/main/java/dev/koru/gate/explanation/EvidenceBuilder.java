@@ -1,0 +1,135 @@
+package dev.koru.gate.explanation;
+
+import dev.koru.gate.design.Layout;
+import dev.koru.gate.design.StageSchedule;
+import dev.koru.gate.design.Tolerances;
+import dev.koru.gate.experiment.DenseArms;
+import dev.koru.gate.experiment.Origin;
+import dev.koru.gate.experiment.RankSample;
+import dev.koru.gate.state.Experiment;
+import dev.koru.gate.state.Finding;
+import dev.koru.gate.state.RolloutContext;
+import dev.koru.protocol.wire.Evidence;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Describes a scope and metric for operators. No decision depends on these figures. */
+public final class EvidenceBuilder {
+    public static final String WARM_UP_HINT =
+            "The robots had switched less than a minute before. If the model is only worse while it warms up, declare warm_up_seconds.";
+
+    public static final int MAX_WORST_COUNT = 5;
+
+    /** The 99.5th percentile of the standard normal distribution. */
+    private static final double INTERVAL_DEVIATIONS = 2.576;
+
+    /** Controls with fewer expected events say less than the baseline does. */
+    private static final double MIN_CONTROL_EVENT_COUNT = 3;
+
+    private static final long WARM_UP_HINT_MILLIS = 60_000;
+
+    private final RolloutContext context;
+    private final Layout layout;
+
+    public EvidenceBuilder(RolloutContext context) {
+        this.context = context;
+        layout = context.layout;
+    }
+
+    /** Returns the level of the controls against their baseline, or 1 if they have too few events. */
+    static double computeControlLevel(double observedCount, double expectedCount) {
+        return expectedCount < MIN_CONTROL_EVENT_COUNT ? 1 : Math.max(0.5, observedCount) / expectedCount;
+    }
+
+    public Evidence describeFinding(Finding finding) {
+        Evidence.Builder evidence = describeTest(finding.scope(), finding.metric(), finding.experiment(), true)
+                .setRule(finding.rule())
+                .setHarmProgress(finding.isAnomaly() ? 0 : 1);
+        if (layout.isDense(finding.metric()) && !evidence.hasRatio() && finding.getRatio() != 1) {
+            evidence.setRatio(finding.getRatio());
+        }
+        if (!finding.note().isEmpty()) {
+            evidence.addNotes(finding.note());
+        }
+        long hintMillis = WARM_UP_HINT_MILLIS + layout.getSpec().getWarmUpMillis();
+        // A probe of incidents does not count the first minute after its own switches.
+        if (!finding.isAnomaly()
+                && (finding.rule() != Evidence.Rule.RULE_PROBE || layout.isDense(finding.metric()))
+                && !layout.isAvailability(finding.metric())
+                && Arrays.stream(layout.getMembers(finding.scope()))
+                                .filter(context.assignments::isOnCandidate)
+                                .map(cohort -> context.assignments.getMillisSinceSwitch(cohort) <= hintMillis ? 1 : -1)
+                                .sum()
+                        > 0) {
+            evidence.addNotes(WARM_UP_HINT);
+        }
+        return evidence.build();
+    }
+
+    /**
+     * Returns one row.
+     *
+     * @param experiment the arms of a dense metric; an incident metric has all events of the stage, by model
+     * @param detailed whether to add the onset, the worst scopes and the series
+     */
+    public Evidence.Builder describeTest(int scope, int metric, @Nullable Experiment experiment, boolean detailed) {
+        Evidence.Builder evidence = createRow(scope, metric);
+        if (!layout.isDense(metric)) {
+            // A cohort's controls are at its site.
+            int controlScope = layout.isCohort(scope) ? layout.getSite(scope) : scope;
+            StageTotals totals = new StageTotals(context, new int[] {controlScope, scope}, metric, metric + 1);
+            describeIncidents(evidence, totals.getArm(scope, metric, true), totals.getArm(controlScope, metric, false));
+            if (detailed) {
+                new IncidentTimeline(context, scope, controlScope, metric).addDetails(evidence);
+            }
+            return evidence;
+        }
+        Origin origin = experiment == null ? null : experiment.findDenseOrigin();
+        if (experiment != null && origin != null) {
+            RankSample sample = new RankSample(experiment.getPeriod(), origin, metric, context.selectTested(scope));
+            DenseArms.describeArms(evidence, layout.getMetric(metric), sample.sumArm(true), sample.sumArm(false));
+            if (detailed) {
+                ToDoubleFunction<Evidence.Contribution> harm =
+                        contribution -> Tolerances.getHarmSign(layout.getMetric(metric)) * contribution.getRatio();
+                evidence.addAllWorstSites(selectWorst(sample.listContributions(layout::getSite), harm))
+                        .addAllWorstCohorts(selectWorst(sample.listContributions(cohort -> cohort), harm));
+            }
+        }
+        return evidence;
+    }
+
+    public Evidence.Builder createRow(int scope, int metric) {
+        return Evidence.newBuilder()
+                .setScope(layout.describeScope(scope))
+                .setMetricId(layout.getMetricId(metric))
+                .setMetricName(layout.getMetric(metric).getName());
+    }
+
+    static List<Evidence.Contribution> selectWorst(
+            List<Evidence.Contribution> contributions, ToDoubleFunction<Evidence.Contribution> harm) {
+        return contributions.stream()
+                .sorted(Comparator.comparingDouble(harm).reversed())
+                .limit(MAX_WORST_COUNT)
+                .toList();
+    }
+
+    public static void describeIncidents(Evidence.Builder evidence, Evidence.Arm canary, Evidence.Arm control) {
+        evidence.setCanary(canary).setControl(control);
+        if (canary.getExpectedCount() > 0) {
+            double count = (double) canary.getEventCount();
+            double expectedCount = canary.getExpectedCount()
+                    * computeControlLevel((double) control.getEventCount(), control.getExpectedCount());
+            double variance = 1 / (count + 0.5)
+                    + (control.getExpectedCount() < MIN_CONTROL_EVENT_COUNT
+                            ? StageSchedule.DRIFT_VARIANCE
+                            : 1 / ((double) control.getEventCount() + 0.5));
+            double factor = Math.exp(INTERVAL_DEVIATIONS * Math.sqrt(variance));
+            evidence.setRatio(count / expectedCount)
+                    .setRatioLowerBound(count / expectedCount / factor)
+                    .setRatioUpperBound(Math.max(0.5, count) / expectedCount * factor);
+        }
+    }
+}

@@ -1,9 +1,0 @@
-package dev.koru.gate.rollout;
-
-import java.util.List;
-
-/** Reads the counts and reports harm or an anomaly. It runs on every replica, and changes no assignment. */
-interface Detector {
-    /** Runs the tests that are due, and returns the findings since the previous call. */
-    List<Alarm> detectFindings();
-}

@@ -1,0 +1,192 @@
+package dev.koru.gate.scheduler;
+
+import dev.koru.gate.proto.DeferralsRecord;
+import dev.koru.gate.proto.DeferralsRecord.Deferral;
+import dev.koru.gate.state.EventLog;
+import dev.koru.gate.state.Experiment;
+import dev.koru.gate.state.Finding;
+import dev.koru.gate.state.RolloutContext;
+import dev.koru.gate.state.WorkLog;
+import dev.koru.protocol.wire.Evidence;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Checks an anomaly against the stage's controls in its scope before it starts a probe. If they share the rise, it is
+ * dropped. Otherwise a pooled one waits briefly, because the looks or the rate rule are about to decide and a probe would take
+ * away their data.
+ */
+public final class AnomalyFilter {
+    private static final String KEY = "deferrals";
+    private static final int MIN_CANARY_COUNT = 8;
+
+    /** An anomaly waits for three times as long as its events took, unless that is longer than this. */
+    private static final long MAX_DELAY_MILLIS = 1_800_000;
+
+    // Without looks, an anomaly of at least this ratio waits at most this long for the rate rule.
+    private static final double MIN_RATE_RULE_RATIO = 5;
+    private static final long MAX_RATE_RULE_DELAY_MILLIS = 30_000;
+
+    private static final long LOOKBACK_MILLIS = Duration.ofHours(6).toMillis();
+
+    private static final int MIN_CONTROL_EVENT_COUNT = 8;
+
+    /** The latest events of a scope, back to the first of those on the candidate that raised the anomaly. */
+    private static final class Run {
+        int candidateCount;
+        int controlCount;
+        long startMillis;
+    }
+
+    private final RolloutContext context;
+    private final List<Deferral> deferrals = new ArrayList<>();
+    private List<Deferral> savedDeferrals = List.of();
+
+    public AnomalyFilter(RolloutContext context) {
+        this.context = context;
+    }
+
+    /** Adopts the saved deferrals. One whose step was refused remains, and the next step saves it. */
+    public void restore(Set<String> changedKeys) {
+        if (changedKeys.contains(KEY) || !deferrals.isEmpty()) {
+            deferrals.removeAll(savedDeferrals);
+            savedDeferrals = context.records
+                    .readRecord(KEY, DeferralsRecord.parser())
+                    .map(DeferralsRecord::getDeferralsList)
+                    .orElse(List.of());
+            deferrals.removeAll(savedDeferrals);
+            deferrals.addAll(0, savedDeferrals);
+        }
+    }
+
+    public boolean hasDeferrals() {
+        return !deferrals.isEmpty();
+    }
+
+    public IntStream streamDeferredCanaries() {
+        return deferrals.stream()
+                .flatMapToInt(deferral -> context.streamEligible(deferral.getScope()))
+                .filter(context.assignments::isCanary);
+    }
+
+    /** Takes new {@code anomalies} of any scope, and returns all that are to be probed now. */
+    public List<Finding> selectDue(List<Finding> anomalies) {
+        List<Finding> due = new ArrayList<>();
+        for (Finding anomaly : anomalies) {
+            if (context.layout.isDense(anomaly.metric())
+                    || anomaly.isFlood()
+                    || context.stage.getSchedule().isLast()) {
+                due.add(anomaly);
+            } else if (!context.layout.isPooled(anomaly.scope())) {
+                if (!isSharedByControls(anomaly, readRun(anomaly, context.getTimeMillis()))) {
+                    due.add(anomaly);
+                }
+            } else if (deferrals.stream()
+                    .noneMatch(deferral ->
+                            deferral.getScope() == anomaly.scope() && deferral.getMetric() == anomaly.metric())) {
+                Run run = readRun(anomaly, context.getTimeMillis());
+                if (!isSharedByControls(anomaly, run)) {
+                    deferrals.add(Deferral.newBuilder()
+                            .setScope(anomaly.scope())
+                            .setMetric(anomaly.metric())
+                            .setObservedCount(anomaly.observedCount())
+                            .setExpectedCount(anomaly.expectedCount())
+                            .setNote(anomaly.note())
+                            .setStartMillis(run.startMillis)
+                            .setDueMillis(context.getTimeMillis() + computeDelayMillis(anomaly, run))
+                            .build());
+                }
+            }
+        }
+        // They are released together, so that the strongest of overlapping ones is probed.
+        if (context.stage.getSchedule().isLast()
+                || deferrals.stream().anyMatch(deferral -> deferral.getDueMillis() <= context.getTimeMillis())) {
+            // The events that raised an anomaly overstate the candidate's rate. Those of the wait do not.
+            // After a restart the log lacks both, so it cannot refute the anomaly.
+            deferrals.stream()
+                    .filter(deferral -> deferral.getStartMillis() < context.eventLog.getStartMillis()
+                            || !isSharedByControls(
+                                    toAnomaly(deferral), readRun(toAnomaly(deferral), deferral.getStartMillis())))
+                    .forEach(deferral -> due.add(toAnomaly(deferral)));
+            deferrals.clear();
+        }
+        context.records.writeRecord(
+                KEY, DeferralsRecord.newBuilder().addAllDeferrals(deferrals).build());
+        return due;
+    }
+
+    private static Finding toAnomaly(Deferral deferral) {
+        return new Finding(
+                Evidence.Rule.RULE_DETECTOR,
+                deferral.getScope(),
+                deferral.getMetric(),
+                deferral.getObservedCount(),
+                deferral.getExpectedCount(),
+                null,
+                deferral.getNote());
+    }
+
+    private Run readRun(Finding anomaly, long latestStartMillis) {
+        Run run = new Run();
+        run.startMillis = context.getTimeMillis();
+        context.eventLog.visitEvents(
+                anomaly.metric(), run.startMillis - LOOKBACK_MILLIS, (timeMillis, cohort, flags) -> {
+                    if ((run.candidateCount < anomaly.observedCount()
+                                    || timeMillis >= Math.min(run.startMillis, latestStartMillis))
+                            && (flags & EventLog.COUNTED) != 0
+                            && isCompared(cohort, anomaly)) {
+                        boolean onCandidate = (flags & EventLog.ON_CANDIDATE) != 0;
+                        run.candidateCount += onCandidate ? 1 : 0;
+                        run.controlCount += onCandidate ? 0 : 1;
+                        run.startMillis = timeMillis;
+                    }
+                });
+        return run;
+    }
+
+    private boolean isCompared(int cohort, Finding anomaly) {
+        return context.layout.isMember(cohort, anomaly.scope())
+                && context.assignments.isEligible(cohort)
+                && !context.assignments.isProbed(cohort);
+    }
+
+    private boolean isSharedByControls(Finding anomaly, Run run) {
+        // In a swap, the arms may have changed during the run.
+        WorkLog.Interval interval = context.workLog.getInterval(run.startMillis - 1000);
+        double candidateExpectedCount = 0;
+        double controlExpectedCount = 0;
+        for (int cohort : context.layout.getMembers(anomaly.scope())) {
+            double rate = isCompared(cohort, anomaly) ? context.offsets.getRate(anomaly.metric(), cohort) : 0;
+            candidateExpectedCount += rate * interval.getModelSeconds(cohort, true);
+            controlExpectedCount += rate * interval.getModelSeconds(cohort, false);
+        }
+        // The controls must be nearer to the candidate's level than to the baseline, on a logarithmic scale.
+        return run.controlCount >= MIN_CONTROL_EVENT_COUNT
+                && run.controlCount * candidateExpectedCount * Math.sqrt(anomaly.getRatio())
+                        >= run.candidateCount * controlExpectedCount;
+    }
+
+    private long computeDelayMillis(Finding anomaly, Run run) {
+        long delayMillis = 3 * (context.getTimeMillis() - run.startMillis + 1000);
+        Experiment experiment = context.stage.getExperiment();
+        boolean looksCanDecide = !context.stage.isSwapping()
+                && experiment.isDrawn()
+                && experiment
+                                .getPeriod()
+                                .getDraw()
+                                .streamCanaryCohorts()
+                                .filter(cohort -> context.layout.isMember(cohort, anomaly.scope()))
+                                .count()
+                        >= MIN_CANARY_COUNT;
+        if (looksCanDecide && delayMillis <= MAX_DELAY_MILLIS) {
+            return delayMillis;
+        }
+        boolean rateRuleCanDecide = context.stage.getSchedule().hasFewCanaries()
+                && !context.layout.isAvailability(anomaly.metric())
+                && anomaly.getRatio() >= MIN_RATE_RULE_RATIO;
+        return rateRuleCanDecide ? Math.min(delayMillis, MAX_RATE_RULE_DELAY_MILLIS) : 0;
+    }
+}

@@ -1,0 +1,124 @@
+package dev.koru.gate.scheduler;
+
+import dev.koru.gate.design.Layout;
+import dev.koru.gate.proto.OffsetRecord;
+import dev.koru.gate.proto.OffsetRecord.EndedRise;
+import dev.koru.gate.proto.ProbeRecordOrBuilder;
+import dev.koru.gate.state.Finding;
+import dev.koru.gate.state.RolloutContext;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Optional;
+
+/**
+ * Suspects harm that grows with the time on the model, such as a leak, in a scope whose rises keep ending with the switches of
+ * their probes. Such harm reaches cohorts one by one, and each of their probes ends it. The scope's next probe waits until its
+ * cohorts have reached the age at which the rises were found.
+ */
+final class RecurrentAnomalies {
+    /** Rises that end within this time of each other can have one cause. */
+    private static final long WINDOW_MILLIS = Duration.ofHours(26).toMillis();
+
+    private static final long MIN_AGE_MILLIS = Duration.ofMinutes(15).toMillis();
+
+    private static final int MIN_RISE_COUNT = 3;
+
+    /** This many suffice if all were of the whole site or class. */
+    private static final int MIN_REPEATED_RISE_COUNT = 2;
+
+    private RecurrentAnomalies() {}
+
+    /** Records the rise that {@code probe} has cleared, and suspects the widest scope that has had enough of them. */
+    static void recordEndedRise(RolloutContext context, ProbeRecordOrBuilder probe) {
+        if (probe.getStartAgeMillis() < MIN_AGE_MILLIS) {
+            return;
+        }
+        int metric = probe.getMetric();
+        EndedRise.Builder rise = EndedRise.newBuilder()
+                .setEndMillis(context.getTimeMillis())
+                .setAgeMillis(probe.getStartAgeMillis())
+                .setCount(1);
+        findRecentRise(context, probe.getScope(), metric)
+                .ifPresent(previous -> rise.setCount(previous.getCount() + 1)
+                        .setAgeMillis(Math.min(previous.getAgeMillis(), rise.getAgeMillis())));
+        context.offsets.setOffset(
+                probe.getScope(),
+                context.offsets.getOffset(probe.getScope()).toBuilder()
+                        .putEndedRises(metric, rise.build())
+                        .build());
+        int[] scopes = context.layout.getScopes(context.layout.getMembers(probe.getScope())[0]);
+        for (int position = scopes.length - 1; position >= 0; position--) {
+            if (containsScope(context.layout, scopes[position], probe.getScope())
+                    && raiseIfRecurrent(context, scopes[position], probe)) {
+                return;
+            }
+        }
+    }
+
+    /** Forgets the rises within {@code scope}, because a probe with a long washout has found no harm there. */
+    static void forgetRises(RolloutContext context, int scope, int metric) {
+        for (int part : listParts(context, scope, metric)) {
+            context.offsets.setOffset(
+                    part,
+                    context.offsets.getOffset(part).toBuilder()
+                            .removeEndedRises(metric)
+                            .build());
+        }
+    }
+
+    /** Returns the scopes within {@code scope} that have a recent rise. */
+    private static int[] listParts(RolloutContext context, int scope, int metric) {
+        return context.streamEligible(scope)
+                .flatMap(cohort -> Arrays.stream(context.layout.getScopes(cohort)))
+                .distinct()
+                .filter(part ->
+                        findRecentRise(context, part, metric).isPresent() && containsScope(context.layout, scope, part))
+                .toArray();
+    }
+
+    private static boolean raiseIfRecurrent(RolloutContext context, int scope, ProbeRecordOrBuilder probe) {
+        Layout layout = context.layout;
+        int metric = probe.getMetric();
+        int[] parts = listParts(context, scope, metric);
+        BitSet coveredCohorts = new BitSet();
+        int riseCount = 0;
+        for (int part : parts) {
+            EndedRise rise = findRecentRise(context, part, metric).orElseThrow();
+            context.streamEligible(part).forEach(coveredCohorts::set);
+            riseCount += rise.getCount();
+        }
+        // The lower median, because a chance alarm can have any age.
+        long ageMillis = Arrays.stream(parts)
+                .mapToLong(part ->
+                        findRecentRise(context, part, metric).orElseThrow().getAgeMillis())
+                .sorted()
+                .skip(Math.max(0, parts.length - 1) / 2)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+        boolean repeated = !layout.isCohort(scope) && parts.length == 1 && parts[0] == scope;
+        if (riseCount < (repeated ? MIN_REPEATED_RISE_COUNT : MIN_RISE_COUNT)
+                || 2L * coveredCohorts.cardinality()
+                        < context.streamEligible(scope).count()
+                || ageMillis > Probe.TIMEOUT_MILLIS) {
+            return false;
+        }
+        context.offsets.setOffset(
+                scope,
+                context.offsets.getOffset(scope).toBuilder()
+                        .setRiseAgeMillis(ageMillis)
+                        .build());
+        context.findings.addFinding(Finding.ofAnomaly(scope, metric, probe.getSuspectedRatio(), 1));
+        return true;
+    }
+
+    private static Optional<EndedRise> findRecentRise(RolloutContext context, int scope, int metric) {
+        OffsetRecord offset = context.offsets.getOffset(scope);
+        return Optional.ofNullable(offset.getEndedRisesMap().get(metric))
+                .filter(rise -> context.getTimeMillis() - rise.getEndMillis() < WINDOW_MILLIS);
+    }
+
+    private static boolean containsScope(Layout layout, int scope, int part) {
+        return Arrays.stream(layout.getMembers(part)).allMatch(cohort -> layout.isMember(cohort, scope));
+    }
+}

@@ -1,0 +1,86 @@
+package dev.koru.gate.state;
+
+import dev.koru.protocol.wire.Evidence;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A rule's finding of harm. One of {@link Evidence.Rule#RULE_DETECTOR} is an anomaly, which starts a probe; any other rolls
+ * its scope back.
+ *
+ * @param observedCount with {@code expectedCount}, what caused an anomaly
+ * @param experiment the arms from which a dense metric's evidence comes
+ * @param note a sentence for the evidence, or empty
+ */
+public record Finding(
+        Evidence.Rule rule,
+        int scope,
+        int metric,
+        double observedCount,
+        double expectedCount,
+        @Nullable Experiment experiment,
+        String note) {
+    private static final String FLOOD_NOTE =
+            "Many robots have events without a pause, and the debounce drops nearly all of them.";
+
+    private static final String STOPS_NOTE = "Most robots have shut down or restarted on the candidate.";
+    private static final String MILD_RISE_NOTE = "The rise is small, but it has lasted.";
+
+    public static Finding ofRule(Evidence.Rule rule, int scope, int metric, String note) {
+        return new Finding(rule, scope, metric, 1, 1, null, note);
+    }
+
+    public static Finding ofExperiment(Evidence.Rule rule, int scope, int metric, Experiment experiment) {
+        return new Finding(rule, scope, metric, 1, 1, experiment, "");
+    }
+
+    public static Finding ofAnomaly(int scope, int metric, double observedCount, double expectedCount) {
+        return new Finding(Evidence.Rule.RULE_DETECTOR, scope, metric, observedCount, expectedCount, null, "");
+    }
+
+    /** Returns an anomaly whose rule has consulted the controls already. */
+    public static Finding ofFlood(int scope, int metric, double observedCount, double expectedCount) {
+        return new Finding(Evidence.Rule.RULE_DETECTOR, scope, metric, observedCount, expectedCount, null, FLOOD_NOTE);
+    }
+
+    /** Returns an anomaly of robots that have stopped. No count of incidents shows them. */
+    public static Finding ofStops(int scope, int metric, double observedCount, double expectedCount) {
+        return new Finding(Evidence.Rule.RULE_DETECTOR, scope, metric, observedCount, expectedCount, null, STOPS_NOTE);
+    }
+
+    /** Returns an anomaly of the {@code MildRiseDetector}. */
+    public static Finding ofMildRise(int scope, int metric, double observedCount, double expectedCount) {
+        return new Finding(
+                Evidence.Rule.RULE_DETECTOR, scope, metric, observedCount, expectedCount, null, MILD_RISE_NOTE);
+    }
+
+    public boolean isMild() {
+        return note.equals(MILD_RISE_NOTE);
+    }
+
+    public boolean concernsStops() {
+        return note.equals(STOPS_NOTE);
+    }
+
+    public boolean isFlood() {
+        return note.equals(FLOOD_NOTE);
+    }
+
+    public boolean isAnomaly() {
+        return rule == Evidence.Rule.RULE_DETECTOR;
+    }
+
+    public double getRatio() {
+        return observedCount / expectedCount;
+    }
+
+    public double getStrength() {
+        return computeStrength(observedCount, expectedCount);
+    }
+
+    /** Returns the Poisson log likelihood ratio of a rise; 0 if there is none. */
+    public static double computeStrength(double observedCount, double expectedCount) {
+        return observedCount > expectedCount && expectedCount > 0
+                ? observedCount * Math.log(observedCount / expectedCount) - observedCount + expectedCount
+                : 0;
+    }
+}

@@ -1,0 +1,2 @@
+/** Assembles the step that the leader saves. */
+package dev.koru.gate.step;
