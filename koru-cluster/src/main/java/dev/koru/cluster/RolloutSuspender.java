@@ -2,7 +2,7 @@ package dev.koru.cluster;
 
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.Services;
-import dev.koru.protocol.wire.SuspendOrder;
+import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.SuspendRequest;
 import dev.koru.protocol.wire.SuspendResponse;
 import dev.koru.protocol.wire.Topology;
@@ -11,7 +11,6 @@ import dev.koru.runtime.Network;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.security.Identity;
 import dev.koru.security.OrderSignatures;
-import dev.koru.security.Signatures;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -51,7 +50,7 @@ public record RolloutSuspender(Network network, EventLoop eventLoop, Identity op
         Runnable selectMatch = () -> findNewestMatch(received, rollout).ifPresent(match::complete);
         sendToAll(gateways, SuspendRequest.getDefaultInstance(), response -> {
                     received.add(response);
-                    if (hasDigest(response, rollout)) {
+                    if (findRollout(response, rollout).isPresent()) {
                         eventLoop.schedule(NEWER_VIEW_TIMEOUT, selectMatch);
                     }
                 })
@@ -84,33 +83,15 @@ public record RolloutSuspender(Network network, EventLoop eventLoop, Identity op
     private static Optional<SuspendResponse> findNewestMatch(Collection<SuspendResponse> responses, String rollout) {
         return responses.stream()
                 .filter(response -> findRollout(response, rollout).isPresent())
-                .max(Comparator.comparingLong(SuspendResponse::getGeneration)
-                        .thenComparing(response -> hasDigest(response, rollout)));
+                .max(Comparator.comparingLong(SuspendResponse::getGeneration));
     }
 
-    private static boolean hasDigest(SuspendResponse response, String rollout) {
-        return findRollout(response, rollout)
-                .filter(found -> !found.getDigest().isEmpty())
-                .isPresent();
-    }
-
-    /** A gateway of the first release names no digest, and reads only its own form of the order. */
     private SuspendRequest createRequest(SuspendResponse status, SuspendResponse.Rollout target, String reason) {
-        String clusterId = status.getClusterId();
-        SuspendRequest.Builder request = SuspendRequest.newBuilder()
-                .addFirstReleaseOrders(Signatures.signSuspendOrder(
-                        SuspendOrder.newBuilder()
-                                .setClusterId(clusterId)
-                                .setRolloutId(target.getRolloutId())
-                                .setReason(reason),
-                        operator));
-        if (!target.getDigest().isEmpty()) {
-            request.addOrders(OrderSignatures.signAsOperator(
-                    RevertOrders.createSuspension(
-                            clusterId, target.getDigest(), target.getRolloutId(), reason, status.getGeneration()),
-                    operator));
-        }
-        return request.build();
+        RevertOrder.Builder order = RevertOrders.createSuspension(
+                status.getClusterId(), target.getDigest(), target.getRolloutId(), reason, status.getGeneration());
+        return SuspendRequest.newBuilder()
+                .addOrders(OrderSignatures.signAsOperator(order, operator))
+                .build();
     }
 
     /** Returns the responses by gateway name, once every gateway has answered or failed. */

@@ -4,7 +4,6 @@ import dev.koru.protocol.wire.ClusterAddresses;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.Hello;
-import dev.koru.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class DirectiveTracker {
     private static final int MAX_TRACKED_ORDERS = 256;
 
-    private final EventLoop eventLoop;
     private final boolean obeysOrders;
-    private final FirstReleaseReverts firstReleaseReverts = new FirstReleaseReverts();
 
     /** The orders that either side has sent. Every directive repeats their settlement, since a robot can reject a stamp. */
     private final List<Long> orderIds = new ArrayList<>();
@@ -33,11 +30,7 @@ final class DirectiveTracker {
     private long addressListId;
     private int settledCount;
 
-    /** The last update omitted a revocation. */
-    private boolean revocationDelayed;
-
-    DirectiveTracker(EventLoop eventLoop, Hello hello, CohortState first) {
-        this.eventLoop = eventLoop;
+    DirectiveTracker(Hello hello, CohortState first) {
         obeysOrders = hello.getObeysRevertOrders();
         addressListId = hello.getAddressListId();
         sentState = first;
@@ -65,16 +58,7 @@ final class DirectiveTracker {
     /** An agent that ignores orders gets the masked state. That keeps its own stamp, so it cannot stop a later rollout. */
     Directive createDirective(FleetView view, FleetView.Placement robot) {
         CohortState state = view.getState(robot.cohortId());
-        return view.createDirective(
-                robot.cohortId(),
-                obeysOrders
-                        ? state.getSaved()
-                        : firstReleaseReverts.adaptState(state.getMasked(), eventLoop.getTimeMillis()));
-    }
-
-    /** See {@link FirstReleaseReverts}. */
-    boolean isRevocationDue(long nowMillis) {
-        return firstReleaseReverts.isRevocationDue(nowMillis);
+        return view.createDirective(robot.cohortId(), obeysOrders ? state.getSaved() : state.getMasked());
     }
 
     /**
@@ -96,13 +80,12 @@ final class DirectiveTracker {
 
     /** Returns the current update, and records it as sent. */
     DirectiveUpdate.Builder takeUpdate(FleetView view, FleetView.Placement robot) {
-        Directive previous = revocationDelayed ? Directive.getDefaultInstance() : sentDirective;
+        Directive previous = sentDirective;
         sentState = view.getState(robot.cohortId());
         sentDirective = view.createDirective(robot.cohortId(), sentState.getSaved());
         DirectiveUpdate.Builder update = DirectiveUpdate.newBuilder()
                 .setDirective(SentRevocations.omitSent(createDirective(view, robot), previous));
         if (!obeysOrders) {
-            revocationDelayed = firstReleaseReverts.isDelaying();
             return update;
         }
         settledCount = update.addAllSettledOrderIds(listSettledOrderIds(view)).getSettledOrderIdsCount();

@@ -3,6 +3,7 @@ package dev.koru.gateway;
 import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.ControllerClient;
 import dev.koru.cluster.NodeContext;
+import dev.koru.gateway.migration.OrderMigration;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.wire.ConfirmationResponse;

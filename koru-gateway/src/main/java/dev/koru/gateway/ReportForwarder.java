@@ -226,7 +226,7 @@ final class ReportForwarder {
         return marked.build();
     }
 
-    /** The blocks of the first release's agents have no site name. */
+    /** A spooled block can lack its site name. */
     private static boolean isFromSite(ReportBlock block, FleetTable fleet, int siteId) {
         return block.getSiteName().isEmpty()
                 ? StableIds.isSameSite(block.getSiteId(), StableIds.getStableSiteId(fleet, siteId))

@@ -67,8 +67,7 @@ final class RobotSession {
         this.shard = shard;
         this.placement = placement;
         this.standby = hello.getStandby();
-        this.directives = new DirectiveTracker(
-                shard.getEventLoop(), hello, shard.getView().getState(placement.cohortId()));
+        this.directives = new DirectiveTracker(hello, shard.getView().getState(placement.cohortId()));
         this.acknowledgesOnRequest = hello.getAcknowledgeOnRequest();
         this.pauseCutoffMillis = shard.getEventLoop().getTimeMillis();
         this.decoder = new FrameDecoder(pauseCutoffMillis);
@@ -273,8 +272,6 @@ final class RobotSession {
     void checkTimers(long nowMillis) {
         if (awaitedStamp != null && !shard.getView().isOlderThan(awaitedStamp)) {
             awaitedStamp = null;
-            sendDirective();
-        } else if (directives.isRevocationDue(nowMillis)) {
             sendDirective();
         }
         long idleMillis = nowMillis - receiveTimeMillis;

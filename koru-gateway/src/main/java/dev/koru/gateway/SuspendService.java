@@ -6,16 +6,13 @@ import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.wire.RevertOrder;
-import dev.koru.protocol.wire.SuspendOrder;
 import dev.koru.protocol.wire.SuspendRequest;
 import dev.koru.protocol.wire.SuspendResponse;
 import dev.koru.runtime.ConnectionListener;
 import dev.koru.runtime.EventLoop;
-import dev.koru.security.Signatures;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Receives revert orders from operators and from other gateways. Runs on the gateway's control event loop. */
@@ -41,28 +38,10 @@ record SuspendService(NodeContext context, ViewKeeper keeper, OrderRelay relay, 
         if (request.getOrdersCount() > 0) {
             return acceptOrders(request.getOrdersList());
         }
-        if (request.getFirstReleaseOrdersCount() == 0) {
-            return CompletableFuture.completedFuture(createResponse(""));
-        }
-        List<RevertOrder> orders = request.getFirstReleaseOrdersList().stream()
-                .flatMap(order -> convertOrder(order).stream())
-                .toList();
-        return acceptOrders(orders)
-                .thenApply(
-                        response -> orders.size() == request.getFirstReleaseOrdersCount()
-                                ? response
-                                : createResponse(
-                                        "an order must be signed by this cluster's operator key and name a rollout that the gateway knows"));
-    }
-
-    private Optional<RevertOrder> convertOrder(SuspendOrder order) {
-        return listRollouts().stream()
-                .filter(rollout -> rollout.getRolloutId() == order.getRolloutId()
-                        && order.getClusterId().equals(context.clusterId())
-                        && Signatures.isAuthentic(order, context.trustRoots()))
-                .findFirst()
-                .map(rollout -> OrderMigration.signOrder(
-                        context, rollout.getDigest(), order.getRolloutId(), order.getReason()));
+        return CompletableFuture.completedFuture(createResponse(
+                request.getFirstReleaseOrdersCount() == 0
+                        ? ""
+                        : "this koru command is too old for the gateway; upgrade it"));
     }
 
     private CompletableFuture<SuspendResponse> acceptOrders(List<RevertOrder> orders) {

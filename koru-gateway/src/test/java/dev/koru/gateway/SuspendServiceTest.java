@@ -14,7 +14,6 @@ import dev.koru.protocol.wire.Hello;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.Revocations;
-import dev.koru.protocol.wire.SuspendOrder;
 import dev.koru.protocol.wire.SuspendRequest;
 import dev.koru.protocol.wire.SuspendResponse;
 import dev.koru.protocol.wire.ViewUpdate;
@@ -23,7 +22,6 @@ import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.security.ClusterAuthority;
 import dev.koru.security.OrderSignatures;
-import dev.koru.security.Signatures;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class SuspendServiceTest {
     private static final RevertOrder ORDER = createOrder("cluster", GatewayFixture.AUTHORITY);
@@ -131,26 +128,15 @@ class SuspendServiceTest {
                 .containsExactly(GatewayFixture.CANDIDATE);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void obeysOrRefusesTheRequestOfTheFirstReleasesCommand(boolean authentic) throws IOException {
+    @Test
+    void refusesTheRequestOfTheFirstReleasesCommand() throws IOException {
         // The first release's file has the encoding of its request.
-        SuspendOrder.Builder order =
-                SuspendRequest.parseFrom(Base64.getDecoder().decode(FIRST_RELEASE_FILE))
-                        .getFirstReleaseOrders(0)
-                        .toBuilder();
-        SuspendResponse response = fixture.sendRequest(SuspendRequest.newBuilder()
-                .addFirstReleaseOrders(
-                        authentic
-                                ? Signatures.signSuspendOrder(order, GatewayFixture.AUTHORITY.operator())
-                                : order.build())
-                .build());
+        SuspendResponse response =
+                fixture.sendRequest(SuspendRequest.parseFrom(Base64.getDecoder().decode(FIRST_RELEASE_FILE)));
         fixture.runForMillis(10);
 
-        assertThat(response.getError().isEmpty()).isEqualTo(authentic);
-        assertThat(robot.getLastUpdate().getRevertOrdersList())
-                .extracting(RevertOrder::getOrderId)
-                .isEqualTo(authentic ? List.of(ORDER.getOrderId()) : List.of());
+        assertThat(response.getError()).contains("upgrade");
+        assertThat(robot.getLastUpdate().getRevertOrdersList()).isEmpty();
     }
 
     @Test
@@ -176,40 +162,6 @@ class SuspendServiceTest {
                         .getRevertOrdersList())
                 .extracting(RevertOrder::getRolloutId)
                 .containsExactly(GatewayFixture.ROLLOUT_ID);
-    }
-
-    @Test
-    void commandSuspendsARolloutOnAGatewayOfTheFirstRelease() {
-        List<SuspendRequest> requests = new ArrayList<>();
-        SuspendResponse status = SuspendResponse.newBuilder()
-                .addRollouts(
-                        SuspendResponse.Rollout.newBuilder().setRolloutId(5).setName("v2"))
-                .setTopology(GatewayFixture.TOPOLOGY)
-                .build();
-        Environment gateway = fixture.gatewayMachine.start();
-        gateway.getNetwork()
-                .listen(
-                        Services.SUSPEND,
-                        List.of(gateway.createEventLoop("gateway")),
-                        connection -> GatewayFixture.createListener(request -> {
-                            requests.add(request);
-                            connection.send(status);
-                        }));
-        Environment operator = fixture.simulation.addMachine("operator").start();
-
-        fixture.simulation.awaitResult(
-                new RolloutSuspender(
-                                operator.getNetwork(),
-                                operator.createEventLoop("operator"),
-                                GatewayFixture.AUTHORITY.operator())
-                        .suspend(List.of(new NodeAddress("gateway", "gateway", 0)), "v2", "collisions"),
-                Duration.ofSeconds(1));
-
-        assertThat(requests.get(1).getOrdersList()).isEmpty();
-        assertThat(requests.get(1).getFirstReleaseOrdersList())
-                .singleElement()
-                .matches(order -> order.getRolloutId() == 5
-                        && Signatures.isAuthentic(order, GatewayFixture.AUTHORITY.getTrustRoots()));
     }
 
     /** Each generation has another rollout named v2, whose id is the generation. */

@@ -3,8 +3,6 @@ package dev.koru.security;
 import com.google.protobuf.ByteString;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.SigningKey;
-import dev.koru.protocol.wire.SuspendOrder;
-import dev.koru.protocol.wire.SuspendOrderOrBuilder;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
@@ -13,7 +11,6 @@ import java.security.PublicKey;
 import java.security.Signature;
 import java.security.SignatureException;
 import java.util.Base64;
-import java.util.HexFormat;
 
 /** The signatures of the operator and the node authority. Each signed text starts with its purpose, so a signature is valid for one purpose only. */
 public final class Signatures {
@@ -68,27 +65,6 @@ public final class Signatures {
                 formatSigningKey(key.getName(), key.getPublicKey().toByteArray()),
                 key.getSignature(),
                 trustRoots.operator().getPublicKey());
-    }
-
-    public static SuspendOrder signSuspendOrder(SuspendOrder.Builder order, Identity operator) {
-        return order.setSignature(signText(formatSuspendOrder(order), operator.privateKey()))
-                .build();
-    }
-
-    public static boolean isAuthentic(SuspendOrder order, TrustRoots trustRoots) {
-        return verifyText(
-                formatSuspendOrder(order),
-                order.getSignature(),
-                trustRoots.operator().getPublicKey());
-    }
-
-    private static String formatSuspendOrder(SuspendOrderOrBuilder order) {
-        return String.join(
-                "\n",
-                "koru-suspend-v1",
-                order.getClusterId(),
-                HexFormat.of().toHexDigits(order.getRolloutId()),
-                order.getReason());
     }
 
     private static String formatSigningKey(String name, byte[] publicKey) {

@@ -251,18 +251,14 @@ final class ModelSlots {
 
     private static boolean isWithdrawn(AgentStateOrBuilder state, String digest, long rolloutId) {
         return streamOrders(state)
-                .anyMatch(order -> !isFourthLevelRecall(order) && RevertOrders.matchesModel(order, digest, rolloutId));
+                .anyMatch(order -> order.getRolloutId() != 0 && RevertOrders.matchesModel(order, digest, rolloutId));
     }
 
+    /** A recall never returns to a revoked model. */
     private static boolean skipsRevokedFallbacks(AgentStateOrBuilder state) {
         return streamOrders(state)
-                .anyMatch(order -> isFourthLevelRecall(order)
+                .anyMatch(order -> order.getRolloutId() == 0
                         && order.getDigest().equals(state.getKnownGood().getDigest()));
-    }
-
-    /** Such a recall never returns to a revoked model. Orders have an issue time from feature level 4. */
-    private static boolean isFourthLevelRecall(RevertOrder order) {
-        return order.getRolloutId() == 0 && order.getIssueEpochMillis() != 0;
     }
 
     private static Stream<ModelSlot> streamPrevious(AgentStateOrBuilder state) {

@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RevertOrderTest extends SingleRobotFixture {
@@ -113,20 +112,18 @@ class RevertOrderTest extends SingleRobotFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, true, true", "false, true, false", "true, false, false"})
-    void recallSkipsARevokedFallbackFromTheFourthLevel(boolean fourthLevel, boolean revoked, boolean expectsStop) {
+    @ValueSource(booleans = {true, false})
+    void recallSkipsARevokedFallback(boolean revoked) {
         promoteWithFallback(revoked);
         // Later directives of a connection omit the revocations that were sent.
         cluster.publishState(PROMOTED);
         cluster.runSeconds(1);
 
-        sendOrder(
-                FakeCluster.signOrder(ORDER.toBuilder().clearRolloutId().setIssueEpochMillis(fourthLevel ? 1 : 0)),
-                cluster.directive);
+        sendOrder(FakeCluster.signOrder(ORDER.toBuilder().clearRolloutId()), cluster.directive);
         cluster.runSeconds(30);
 
         assertThat(robot.switchedDigests)
-                .containsExactly(MODEL_A.getDigest(), MODEL_B.getDigest(), expectsStop ? null : MODEL_A.getDigest());
+                .containsExactly(MODEL_A.getDigest(), MODEL_B.getDigest(), revoked ? null : MODEL_A.getDigest());
     }
 
     @Test

@@ -1,7 +1,6 @@
 package dev.koru.cli.report;
 
 import dev.koru.api.ApiException;
-import dev.koru.api.ErrorCode;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.csv.IncidentCsv;
 import dev.koru.api.endpoint.ReportEndpoints;
@@ -51,19 +50,10 @@ final class PostIncidentsCommand extends ApiCommand {
 
     /** An invalid row must refuse the file before any batch counts. The first batch is checked when it is posted. */
     private static void checkLaterBatches(KoruClient client, List<Incident> incidents) {
-        try {
-            for (int offset = IncidentBatch.MAX_INCIDENT_COUNT;
-                    offset < incidents.size();
-                    offset += IncidentBatch.MAX_INCIDENT_COUNT) {
-                client.call(ReportEndpoints.PREVIEW_INCIDENTS, selectBatch(incidents, offset));
-            }
-        } catch (ApiException e) {
-            // A server of an earlier release lacks the endpoint. It answers not_found without reading the body, which
-            // can
-            // reset the connection first.
-            if (e.code() != ErrorCode.NOT_FOUND && e.code() != ErrorCode.OUTCOME_UNKNOWN) {
-                throw e;
-            }
+        for (int offset = IncidentBatch.MAX_INCIDENT_COUNT;
+                offset < incidents.size();
+                offset += IncidentBatch.MAX_INCIDENT_COUNT) {
+            client.call(ReportEndpoints.PREVIEW_INCIDENTS, selectBatch(incidents, offset));
         }
     }
 

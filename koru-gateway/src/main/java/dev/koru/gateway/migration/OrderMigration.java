@@ -1,4 +1,4 @@
-package dev.koru.gateway;
+package dev.koru.gateway.migration;
 
 import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.NodeContext;
@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Turns the suspend orders that the first release stored into revert orders. Runs on the gateway's control event loop. */
-final class OrderMigration {
+public final class OrderMigration {
     private static final Logger LOG = LoggerFactory.getLogger(OrderMigration.class);
     private static final String FILE_NAME = "suspend-orders.v1";
 
@@ -23,7 +23,7 @@ final class OrderMigration {
     private final Map<Long, String> reasonsByRolloutId = new HashMap<>();
 
     /** Reads the file, and therefore blocks. */
-    OrderMigration(NodeContext context) {
+    public OrderMigration(NodeContext context) {
         this.context = context;
         try {
             FirstLevelOrders.parseFrom(
@@ -36,18 +36,18 @@ final class OrderMigration {
     }
 
     /** The stored orders lack the digest, so each waits for a view that has its rollout's candidate. */
-    void convertOrders(ClusterView view, Consumer<RevertOrder> listener) {
+    public void convertOrders(ClusterView view, Consumer<RevertOrder> listener) {
         for (DesiredState desired : view.assignments().getStatesList()) {
             String reason = desired.hasCandidate() ? reasonsByRolloutId.remove(desired.getRolloutId()) : null;
             if (reason != null) {
-                listener.accept(signOrder(context, desired.getCandidate().getDigest(), desired.getRolloutId(), reason));
+                listener.accept(OrderSignatures.signAsNode(
+                        RevertOrders.createSuspension(
+                                context.clusterId(),
+                                desired.getCandidate().getDigest(),
+                                desired.getRolloutId(),
+                                reason),
+                        context.credentials().identity()));
             }
         }
-    }
-
-    static RevertOrder signOrder(NodeContext context, String digest, long rolloutId, String reason) {
-        return OrderSignatures.signAsNode(
-                RevertOrders.createSuspension(context.clusterId(), digest, rolloutId, reason),
-                context.credentials().identity());
     }
 }
