@@ -10,6 +10,8 @@ public final class FeatureLevels {
     /** The level of the first release. Its data is readable, but its nodes are refused. */
     public static final int FIRST = 1;
 
+    public static final int SECOND = 2;
+
     /** The lowest level that this release writes, and the lowest that a peer must support. */
     public static final int MIN_WRITTEN = 2;
 

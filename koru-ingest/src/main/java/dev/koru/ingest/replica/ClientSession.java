@@ -61,8 +61,8 @@ public final class ClientSession implements ConnectionListener<IngestRequest> {
     public void onClose(String reason) {}
 
     /**
-     * Returns how much longer {@code request} was in transit than the fastest one of this connection, or 0 for a client of an
-     * earlier release. Clock drift adds to the result, which costs one reconnection per 3 s of drift.
+     * Returns how much longer {@code request} was in transit than the fastest one of this connection, or 0 if it has no
+     * send time. Clock drift adds to the result, which costs one reconnection per 3 s of drift.
      */
     private long measureTransitMillis(IngestRequest request, long arrivalMillis) {
         if (!request.hasSendMillis()) {

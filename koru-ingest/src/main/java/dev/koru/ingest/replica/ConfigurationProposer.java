@@ -7,7 +7,6 @@ import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.ingest.state.RobotQueries;
 import dev.koru.protocol.BuiltInMetrics;
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.FleetTable;
@@ -193,7 +192,7 @@ final class ConfigurationProposer {
         view.rollouts()
                 .getRolloutsList()
                 .forEach(rollout -> configuration.addAllCriticalMetrics(rollout.getCriticalMetricsList()));
-        if (FeatureLevels.hasFifthLevel(view.settings()) && hasSameGeneration(view, applied)) {
+        if (hasSameGeneration(view, applied)) {
             configuration.addAllReleasedRobots(log.getState().getRobots().listReleasedRobots(view.fleet()));
         }
         return configuration.build();

@@ -153,7 +153,7 @@ final class PartitionLog {
     /** The first entry after the controllers have raised their level raises that of the partition. */
     private int getFeatureLevel() {
         return Math.max(
-                getState().getFeatureLevel(),
+                Math.max(FeatureLevels.MIN_WRITTEN, getState().getFeatureLevel()),
                 context.services()
                         .controllers()
                         .findView()

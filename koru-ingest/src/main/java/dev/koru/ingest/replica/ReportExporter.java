@@ -10,7 +10,6 @@ import dev.koru.ingest.segment.SegmentScanner;
 import dev.koru.ingest.segment.SegmentStore;
 import dev.koru.ingest.segment.SegmentSummer;
 import dev.koru.ingest.state.PartitionQueries;
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.ReportQuery;
@@ -158,11 +157,8 @@ final class ReportExporter {
                 .map(ClusterView::fleet)
                 .orElse(FleetTable.getDefaultInstance());
         SegmentSummer summer = new SegmentSummer(state.getRobots().captureCohortResolver(fleet));
-        // A leader of level 2 would continue such an export at the start of the segment.
-        long maxReadingCount =
-                state.getFeatureLevel() >= FeatureLevels.THIRD ? MAX_SUMMED_READING_COUNT : Long.MAX_VALUE;
         return (file, page) -> {
-            OptionalLong nextOffset = scanner.sumSegment(start, file, maxReadingCount, summer);
+            OptionalLong nextOffset = scanner.sumSegment(start, file, MAX_SUMMED_READING_COUNT, summer);
             page.addAllSums(summer.listSums());
             return nextOffset;
         };

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Queue;
 
 /**
- * The timely blocks that were stored before their summaries arrived, from feature level 5. A summary is preferred, because
+ * The timely blocks that were stored before their summaries arrived. A summary is preferred, because
  * only it has the measured values. Once it has expired, the gate gets the block's reports instead.
  */
 final class DeferredBlocks {

@@ -9,6 +9,7 @@ import com.google.protobuf.Parser;
 import dev.koru.consensus.UnreadableDataException;
 import dev.koru.count.history.FleetHistory;
 import dev.koru.ingest.encoding.Compression;
+import dev.koru.ingest.migration.FirstLevelBatches;
 import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.protocol.FeatureLevels;
@@ -20,10 +21,8 @@ import dev.koru.protocol.report.ReportBatchWriter;
 import dev.koru.protocol.report.ReportColumn;
 import dev.koru.protocol.report.ReportCursor;
 import dev.koru.protocol.report.SummaryColumn;
-import dev.koru.protocol.wire.PackedColumns;
 import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.SummaryBatch;
-import java.util.List;
 import java.util.Locale;
 
 /**
@@ -31,12 +30,6 @@ import java.util.Locale;
  * committed entry that does not parse means a damaged or an outdated replica. Not thread-safe.
  */
 public final class EntryParser {
-    private static final List<SummaryColumn> LEVEL_1_EVENT_FLAGS = List.of(
-            SummaryColumn.TAKEOVER_COUNT,
-            SummaryColumn.STUCK_COUNT,
-            SummaryColumn.SAFETY_STOP_COUNT,
-            SummaryColumn.PICK_FAILURE_COUNT);
-
     private final ColumnReader<SummaryColumn> summaryColumns = new ColumnReader<>(SummaryColumn.class);
     private final ColumnReader<ReportColumn> reportColumns = new ColumnReader<>(ReportColumn.class);
 
@@ -129,9 +122,10 @@ public final class EntryParser {
     private Change parseSummaries(PartitionEntry entry, boolean decodesPayload) throws InvalidProtocolBufferException {
         SummaryBatch batch =
                 parseMessage(SummaryBatch.parser(), entry.getSummaryBatch().getBody());
-        unpackColumns(entry, batch.getColumns(), summaryColumns, SummaryColumn.INTERVAL_MILLIS);
         if (entry.getFeatureLevel() == FeatureLevels.FIRST) {
-            expandEventFlags();
+            FirstLevelBatches.unpackSummaries(batch.getColumns(), summaryColumns);
+        } else {
+            summaryColumns.unpackColumns(batch.getColumns());
         }
         BatchRows<SummaryColumn> rows = new BatchRows<>(
                 summaryColumns,
@@ -148,23 +142,14 @@ public final class EntryParser {
         return state -> new SummaryApplier(state, entry.getSummaryBatch(), batch, rows).applyBatch();
     }
 
-    private void expandEventFlags() {
-        for (int row = 0; row < summaryColumns.getRowCount(); row++) {
-            summaryColumns.set(
-                    row, SummaryColumn.INTERVAL_MILLIS, summaryColumns.getLong(row, SummaryColumn.WORKING_MILLIS));
-            for (int bit = 0; bit < LEVEL_1_EVENT_FLAGS.size(); bit++) {
-                summaryColumns.set(
-                        row,
-                        LEVEL_1_EVENT_FLAGS.get(bit),
-                        (summaryColumns.getLong(row, SummaryColumn.FLAGS) >> bit) & 1);
-            }
-        }
-    }
-
     private Change parseReports(PartitionEntry entry, boolean decodesPayload) throws InvalidProtocolBufferException {
         ReportBatch batch =
                 parseMessage(ReportBatch.parser(), entry.getReportBatch().getBody());
-        unpackColumns(entry, batch.getColumns(), reportColumns, ReportColumn.METRIC_NAMES_INDEX);
+        if (entry.getFeatureLevel() == FeatureLevels.FIRST) {
+            FirstLevelBatches.unpackReports(batch.getColumns(), reportColumns);
+        } else {
+            reportColumns.unpackColumns(batch.getColumns());
+        }
         if (batch.getReportsChecksum() != ReportBatchWriter.computeChecksum(batch)) {
             throw new IllegalArgumentException("reports_checksum does not match the content");
         }
@@ -189,16 +174,6 @@ public final class EntryParser {
             offset += sizeBytes;
         }
         return state -> new ReportApplier(state, entry.getReportBatch(), batch, rows).applyBatch();
-    }
-
-    private static <C extends Enum<C>> void unpackColumns(
-            PartitionEntry entry, PackedColumns packed, ColumnReader<C> reader, C firstLevel2Column)
-            throws InvalidProtocolBufferException {
-        if (entry.getFeatureLevel() == FeatureLevels.FIRST) {
-            reader.unpackColumns(packed, firstLevel2Column.ordinal());
-        } else {
-            reader.unpackColumns(packed);
-        }
     }
 
     /** Does not copy {@code bytes}. Ignoring an unknown field could lose its data. */

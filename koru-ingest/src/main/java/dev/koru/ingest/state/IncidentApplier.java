@@ -1,8 +1,8 @@
 package dev.koru.ingest.state;
 
+import dev.koru.ingest.migration.PartitionFeature;
 import dev.koru.ingest.segment.EncodedBlock;
 import dev.koru.ingest.segment.ReportStream;
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.MetricKey;
 import dev.koru.protocol.report.MetricNames;
@@ -34,7 +34,7 @@ final class IncidentApplier {
             return ApplyResult.createEmpty(problem.get());
         }
         List<IncidentPosting.Incident> added = state.incidentKeys.addIncidents(posting.getIncidentsList());
-        state.counter.setSharedPostingDelay(state.featureLevel < FeatureLevels.THIRD);
+        state.counter.setSharedPostingDelay(!state.supports(PartitionFeature.SCHEDULED_POSTED_INCIDENTS));
         added.forEach(incident -> countIncident(state, incident));
         return new ApplyResult(
                 "",
@@ -113,7 +113,8 @@ final class IncidentApplier {
         long ageMillis = Math.max(0, state.epochMillis - incident.getEpochMillis());
         Optional<Long> knownModelId = robot.getTimeline()
                 .findChangeBefore(incident.getEpochMillis())
-                .filter(change -> !state.hasThirdLevel() || !incident.hasFallbackModelId())
+                .filter(change ->
+                        !state.supports(PartitionFeature.RESOLVED_INCIDENT_MODELS) || !incident.hasFallbackModelId())
                 .map(RobotStatusPage.ModelChange::getModelId)
                 .or(() -> Optional.of(incident.getFallbackModelId()).filter(modelId -> incident.hasFallbackModelId()));
         long occurredMillis = state.clockMillis - ageMillis;

@@ -92,12 +92,12 @@ final class ModelRuns {
     }
 
     /**
-     * The rule of feature level 5 for a status. It does not precede an earlier status of its boot, and the reports that have
+     * Adds a status. It does not precede an earlier status of its boot, and the reports that have
      * overtaken it are added again, so that they date the return of their model.
      */
     void addOrderedStatus(
-            long bootId, RobotStatus status, long sendSeconds, long nowSeconds, int cohortId, boolean hasSixthLevel) {
-        long seconds = recent.recordStatus(bootId, sendSeconds, nowSeconds, hasSixthLevel);
+            long bootId, RobotStatus status, long sendSeconds, long nowSeconds, int cohortId, boolean retainsBacklog) {
+        long seconds = recent.recordStatus(bootId, sendSeconds, nowSeconds, retainsBacklog);
         addStatus(seconds, nowSeconds, status.getRunningModelId(), cohortId, true);
         restoreLaterReports(seconds, status.getRunningModelId(), cohortId);
     }
@@ -136,7 +136,8 @@ final class ModelRuns {
     }
 
     /** Adds a status that arrived at {@code arrivalSeconds}. {@code nowSeconds} is the time of its log entry. */
-    void addStatus(long arrivalSeconds, long nowSeconds, long modelId, int cohortId, boolean hasFourthLevel) {
+    void addStatus(
+            long arrivalSeconds, long nowSeconds, long modelId, int cohortId, boolean precedesOvertakingReports) {
         long seconds = arrivalSeconds;
         if (!runs.isEmpty()) {
             correctFutureRuns(arrivalSeconds, nowSeconds);
@@ -147,7 +148,10 @@ final class ModelRuns {
             }
         }
         int index = findRunIndex(seconds);
-        if (hasFourthLevel && index >= 0 && !hasModel(index, modelId) && isOvertakenBy(runs.get(index), seconds)) {
+        if (precedesOvertakingReports
+                && index >= 0
+                && !hasModel(index, modelId)
+                && isOvertakenBy(runs.get(index), seconds)) {
             seconds = runs.get(index).firstSeconds - 1;
         }
         insertRun(new Run(modelId, cohortId, seconds, seconds), ModelTimeline.MAX_SKEW_SECONDS);
@@ -161,9 +165,9 @@ final class ModelRuns {
     }
 
     /** Adds consecutive reports, of which the first and the last ended at the given times. */
-    void addReports(long firstSeconds, long lastSeconds, long modelId, int cohortId, boolean hasFifthLevel) {
+    void addReports(long firstSeconds, long lastSeconds, long modelId, int cohortId, boolean ordersEvidence) {
         long startSeconds = firstSeconds;
-        if (hasFifthLevel) {
+        if (ordersEvidence) {
             recent.recordReports(firstSeconds, lastSeconds, modelId);
             // A status of another model that is dated just after the first report would end the run.
             startSeconds = runs.stream()
@@ -180,7 +184,7 @@ final class ModelRuns {
     }
 
     /**
-     * The rule of feature level 6 for reports that have the model of the robot's latest status. A short run of another model,
+     * Applies to reports that have the model of the robot's latest status. A short run of another model,
      * which only its reports showed, must not remain the last one, because prompt reports add no further evidence.
      */
     void restoreRunningModel(long lastSeconds, long modelId, int cohortId) {

@@ -2,6 +2,7 @@ package dev.koru.ingest.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.koru.ingest.migration.ChangeListTimelines;
 import dev.koru.ingest.proto.StoredModelChanges;
 import dev.koru.protocol.wire.RobotStatusPage;
 import java.util.LinkedHashMap;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
+import java.util.function.Predicate;
 
 /** When one robot changed its model, to the second. Immutable, so a snapshot shares it. */
 record ModelTimeline(ByteString encoded) {
@@ -28,7 +30,7 @@ record ModelTimeline(ByteString encoded) {
         return decodeRuns().listLastSeconds();
     }
 
-    /** Returns the timeline after {@code edit}. Only feature level 3 can store the result. */
+    /** Returns the timeline after {@code edit}. */
     ModelTimeline withRuns(Consumer<ModelRuns> edit) {
         ModelRuns runs = decodeRuns();
         edit.accept(runs);
@@ -52,36 +54,16 @@ record ModelTimeline(ByteString encoded) {
         return decodeRuns().isObserved(Math.floorDiv(epochMillis, 1000));
     }
 
-    /** The rule of feature level 2 for a status. */
-    ModelTimeline withCurrentModel(long epochSeconds, long modelId, int cohortId) {
+    /** Returns the timeline after {@code edit}, a rule of {@link ChangeListTimelines}. */
+    ModelTimeline withChanges(Predicate<List<RobotStatusPage.ModelChange>> edit) {
         List<RobotStatusPage.ModelChange> changes = listChanges();
-        if (!changes.isEmpty() && changes.get(changes.size() - 1).getModelId() == modelId) {
+        if (!edit.test(changes)) {
             return this;
         }
-        changes.add(createChange(epochSeconds, modelId, cohortId));
-        return fromChanges(changes);
-    }
-
-    /** The rule of feature level 2 for a late report. A change without a connection was recorded only at the reconnection. */
-    ModelTimeline withPastModel(long epochSeconds, long modelId) {
-        List<RobotStatusPage.ModelChange> changes = listChanges();
-        int nextIndex = (int) changes.stream()
-                .takeWhile(change -> change.getEpochSeconds() <= epochSeconds)
-                .count();
-        if (nextIndex == changes.size()
-                || (nextIndex > 0 && explainsReport(changes.get(nextIndex - 1), epochSeconds, modelId))) {
-            return this;
-        }
-        int cohortId = changes.get(Math.max(0, nextIndex - 1)).getCohortId();
-        if (changes.get(nextIndex).getModelId() == modelId) {
-            changes.remove(nextIndex);
-        }
-        changes.add(nextIndex, createChange(epochSeconds, modelId, cohortId));
-        return fromChanges(changes);
-    }
-
-    private static boolean explainsReport(RobotStatusPage.ModelChange change, long epochSeconds, long modelId) {
-        return change.getModelId() == modelId || epochSeconds - change.getEpochSeconds() <= MAX_SKEW_SECONDS;
+        return new ModelTimeline(encodeChanges(
+                        changes.subList(Math.max(0, changes.size() - MAX_CHANGE_COUNT), changes.size()))
+                .build()
+                .toByteString());
     }
 
     private ModelRuns decodeRuns() {
@@ -90,13 +72,6 @@ record ModelTimeline(ByteString encoded) {
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("the stored model changes are malformed", e);
         }
-    }
-
-    private static ModelTimeline fromChanges(List<RobotStatusPage.ModelChange> changes) {
-        return new ModelTimeline(encodeChanges(
-                        changes.subList(Math.max(0, changes.size() - MAX_CHANGE_COUNT), changes.size()))
-                .build()
-                .toByteString());
     }
 
     static StoredModelChanges.Builder encodeChanges(List<RobotStatusPage.ModelChange> changes) {

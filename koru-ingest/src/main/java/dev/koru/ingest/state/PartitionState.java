@@ -5,6 +5,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import dev.koru.consensus.SnapshotWriter;
 import dev.koru.count.PartitionCounter;
+import dev.koru.ingest.migration.PartitionFeature;
 import dev.koru.ingest.proto.CohortPeriod;
 import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionEntry;
@@ -77,13 +78,13 @@ final class PartitionState {
     long clockMillis;
     long term;
 
-    /** The highest level in the log, and at least the lowest that this release writes. */
+    /** The highest level in the log, and at least 2, whose snapshot format this release writes. */
     int featureLevel;
 
     /** The leader's wall clock in the entry that is being applied. */
     long epochMillis;
     /**
-     * The arrival time of the rows that the entry stores. From feature level 3 it does not decrease along the log, so a window
+     * The arrival time of the rows that the entry stores. It does not decrease along the log, so a window
      * that has ended gains no rows.
      */
     long arrivalEpochMillis;
@@ -100,9 +101,9 @@ final class PartitionState {
         timelineClock = new TimelineClock(snapshot);
         splits = new SplitState(snapshot);
         deferredBlocks = new DeferredBlocks(snapshot);
-        featureLevel = Math.max(FeatureLevels.MIN_WRITTEN, snapshot.getFeatureLevel());
+        featureLevel = Math.max(FeatureLevels.SECOND, snapshot.getFeatureLevel());
         metricTotals = new MetricTotals(snapshot);
-        robots = new RobotTable(rows, this::hasFourthLevel);
+        robots = new RobotTable(rows, this::supports);
         this.counter = counter;
         this.openSegment = openSegment;
         gateways = new GatewayWatermarks(snapshot);
@@ -172,7 +173,7 @@ final class PartitionState {
         builder.setFeatureLevel(featureLevel)
                 .setClockMillis(clockMillis)
                 .setTerm(term)
-                .setArrivalEpochMillis(hasThirdLevel() ? arrivalEpochMillis : 0)
+                .setArrivalEpochMillis(arrivalEpochMillis)
                 .setConfiguration(configuration)
                 .setRobotCount(robotSnapshots.size());
         gateways.writeTo(builder);
@@ -198,20 +199,8 @@ final class PartitionState {
         };
     }
 
-    boolean hasThirdLevel() {
-        return featureLevel >= FeatureLevels.THIRD;
-    }
-
-    boolean hasFourthLevel() {
-        return featureLevel >= FeatureLevels.FOURTH;
-    }
-
-    boolean hasFifthLevel() {
-        return featureLevel >= FeatureLevels.FIFTH;
-    }
-
-    boolean hasSixthLevel() {
-        return featureLevel >= FeatureLevels.SIXTH;
+    boolean supports(PartitionFeature feature) {
+        return feature.isSupportedAt(featureLevel);
     }
 
     /** Returns whether blocks extend an {@link OpenReportPeriod}, instead of rewriting their robot's timeline. */
@@ -222,25 +211,27 @@ final class PartitionState {
     /** Takes the feature level and the wall clock of the entry that is about to be applied. */
     void beginEntry(PartitionEntry entry) {
         long skewMillis = arrivalEpochMillis - entry.getEpochMillis();
-        if (!hasThirdLevel() || skewMillis < 0 || skewMillis > MAX_CLOCK_SKEW_MILLIS) {
+        if (!supports(PartitionFeature.MONOTONIC_ARRIVAL_TIMES)
+                || skewMillis < 0
+                || skewMillis > MAX_CLOCK_SKEW_MILLIS) {
             arrivalEpochMillis = entry.getEpochMillis();
         }
         epochMillis = entry.getEpochMillis();
-        boolean hadThirdLevel = hasThirdLevel();
+        boolean hadSiteTotals = supports(PartitionFeature.SITE_TOTALS);
         featureLevel = Math.max(featureLevel, entry.getFeatureLevel());
-        if (hasThirdLevel()) {
+        if (supports(PartitionFeature.TIMELINE_RUNS)) {
             timelineClock.observeEntry(Math.max(clockMillis, entry.getClockMillis()), epochMillis);
         }
-        if (hasFifthLevel()) {
+        if (supports(PartitionFeature.LOG_CLOCK_HISTORY)) {
             timelineClock.recordOffset(Math.max(clockMillis, entry.getClockMillis()), epochMillis);
         }
-        if (hasThirdLevel() && !hadThirdLevel) {
+        if (supports(PartitionFeature.SITE_TOTALS) && !hadSiteTotals) {
             clearCohortsOfRemovedRobots();
-            robots.getRobotsWithSlots().forEach(this::raiseToThirdLevel);
+            robots.getRobotsWithSlots().forEach(this::migrateToSiteTotals);
         }
     }
 
-    private void raiseToThirdLevel(RobotState robot) {
+    private void migrateToSiteTotals(RobotState robot) {
         SiteCounter.assignLastSite(this, robot);
         if (robot.cohortId == RobotState.NO_COHORT && robot.getStatus() == null) {
             // A split has released the robot, and left a copy of its events.
@@ -319,7 +310,7 @@ final class PartitionState {
 
     /** A replica that reads a snapshot knows no cohort of a robot that the inventory lacks, so no replica may keep one. */
     private void clearCohortsOfRemovedRobots() {
-        if (hasThirdLevel()) {
+        if (supports(PartitionFeature.RELEASED_ROBOT_CLEANUP)) {
             robots.getRobotsWithSlots().stream()
                     .filter(robot -> robot.id == RobotState.NO_ID)
                     .forEach(robot -> robot.cohortId = RobotState.NO_COHORT);
@@ -327,14 +318,14 @@ final class PartitionState {
     }
 
     private void recordReturn(RobotState robot) {
-        if (hasThirdLevel() && robot.cohortId != RobotState.NO_COHORT) {
+        if (supports(PartitionFeature.TIMELINE_RUNS) && robot.cohortId != RobotState.NO_COHORT) {
             robots.getRobotForChange(robot.slot).editTimeline(runs -> runs.addReturn(toEpochSeconds(clockMillis)));
         }
     }
 
     /** Keeps, by name, the stays in the cohorts that the inventory is about to lose, because hourly sums group by them. */
     void recordFormerPeriods(BiPredicate<RobotState, PartitionInventory.Cohort> isLost) {
-        if (!hasThirdLevel()) {
+        if (!supports(PartitionFeature.FORMER_COHORT_PERIODS)) {
             return;
         }
         PartitionInventory inventory = configuration.getInventory();
@@ -393,7 +384,7 @@ final class PartitionState {
 
     private CohortDeparture.Builder createDepartureTime() {
         CohortDeparture.Builder departureTime = CohortDeparture.newBuilder().setEpochMillis(epochMillis);
-        return hasFifthLevel() ? departureTime.setClockMillis(clockMillis) : departureTime;
+        return supports(PartitionFeature.LOG_CLOCK_HISTORY) ? departureTime.setClockMillis(clockMillis) : departureTime;
     }
 
     private void indexInventory(PartitionInventory inventory, CohortDeparture departureTime) {
@@ -427,7 +418,7 @@ final class PartitionState {
         return Math.floorDiv(timelineClock.toEpochMillis(timeMillis, toEpochMillis(timeMillis)), 1000);
     }
 
-    /** Like {@link #toEpochSeconds}, for a time at which an earlier entry was applied. Empty below feature level 5. */
+    /** Like {@link #toEpochSeconds}, for a time at which an earlier entry was applied. Empty before {@link PartitionFeature#LOG_CLOCK_HISTORY}. */
     Optional<Long> findPastEpochSeconds(long timeMillis) {
         return findPastEpochMillis(timeMillis).map(millis -> Math.floorDiv(millis, 1000));
     }

@@ -6,8 +6,6 @@ import dev.koru.consensus.SnapshotWriter;
 import dev.koru.consensus.StateMachine;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.proto.SegmentRows;
-import dev.koru.ingest.proto.UnwrittenSegment;
-import dev.koru.ingest.segment.BlockingWorker;
 import dev.koru.ingest.segment.OpenSegment;
 import dev.koru.ingest.segment.SegmentId;
 import dev.koru.ingest.segment.SegmentSink;
@@ -84,15 +82,7 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
     @Override
     public SnapshotWriter captureSnapshot() {
         // The snapshot lets the log discard the entries from which these segments could be rebuilt.
-        BlockingWorker.Task<List<UnwrittenSegment>> pendingWrites = segments.capturePendingWrites();
-        boolean canHoldSegments = state.hasThirdLevel();
-        return state.captureSnapshot(() -> {
-            List<UnwrittenSegment> unwritten = pendingWrites.call();
-            if (!unwritten.isEmpty() && !canHoldSegments) {
-                throw new IOException("report segment " + unwritten.get(0).getNumber() + " cannot be written");
-            }
-            return unwritten;
-        });
+        return state.captureSnapshot(segments.capturePendingWrites());
     }
 
     @Override

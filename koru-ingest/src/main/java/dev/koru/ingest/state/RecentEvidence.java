@@ -28,9 +28,9 @@ final class RecentEvidence {
 
     /**
      * Returns the time of a status, which is not before that of an earlier one of its boot. Drops the periods that ended
-     * before it, or that a wrong wall clock has dated after {@code nowSeconds}. Feature level 6 keeps a recent backlog.
+     * before it, or that a wrong wall clock has dated after {@code nowSeconds}. {@code retainsBacklog} keeps a recent backlog.
      */
-    long recordStatus(long bootId, long sendSeconds, long nowSeconds, boolean hasSixthLevel) {
+    long recordStatus(long bootId, long sendSeconds, long nowSeconds, boolean retainsBacklog) {
         long seconds = lastStatus != null && lastStatus.getBootId() == bootId
                 ? Math.max(sendSeconds, Math.min(lastStatus.getEpochSeconds(), nowSeconds))
                 : sendSeconds;
@@ -39,7 +39,7 @@ final class RecentEvidence {
                 .setEpochSeconds(seconds)
                 .build();
         periods.removeIf(period -> period.getLastSeconds() > nowSeconds
-                || (period.getLastSeconds() < seconds && !(hasSixthLevel && isRecentBacklog(period, seconds))));
+                || (period.getLastSeconds() < seconds && !(retainsBacklog && isRecentBacklog(period, seconds))));
         return seconds;
     }
 

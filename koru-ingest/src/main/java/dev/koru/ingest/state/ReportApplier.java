@@ -2,6 +2,8 @@ package dev.koru.ingest.state;
 
 import com.google.protobuf.ByteString;
 import dev.koru.ingest.encoding.RangeSet;
+import dev.koru.ingest.migration.ChangeListTimelines;
+import dev.koru.ingest.migration.PartitionFeature;
 import dev.koru.ingest.proto.PartitionSnapshot.DeferredBlock;
 import dev.koru.ingest.segment.EncodedBlock;
 import dev.koru.ingest.segment.ReportStream;
@@ -161,7 +163,7 @@ final class ReportApplier {
         boolean late = block.ageMillis() + columns.getInt(row, ReportColumn.SPAN_MILLIS) > getMaxTimelyAge(row);
         if (late || containsCriticalEvent(row, block)) {
             scoreBlock(row, readBlock(row, block.offset()), bootId);
-        } else if (state.hasFifthLevel() && !block.isGap()) {
+        } else if (state.supports(PartitionFeature.DEFERRED_BLOCKS) && !block.isGap()) {
             state.deferredBlocks.addBlock(DeferredBlock.newBuilder()
                     .setSlot(slot)
                     .setBootId(bootId)
@@ -205,7 +207,7 @@ final class ReportApplier {
      * follows every scored report occurred after the boot's last contact.
      */
     private long findMinEndMillis(int row, EncodedBlock block, long bootId) {
-        return state.hasThirdLevel()
+        return state.supports(PartitionFeature.CRITICAL_EVENTS_AFTER_LAST_CONTACT)
                         && columns.getInt(row, ReportColumn.EARLIER_BOOT) != 0
                         && containsCriticalEvent(row, block)
                 ? state.robots
@@ -236,7 +238,7 @@ final class ReportApplier {
         }
         List<Integer> cohortIds = state.listCohortIds(columns.getInt(row, ReportColumn.SITE_ID));
         Optional<RobotState> knownOwner = state.robots.findBootOwner(bootId, cohortIds);
-        if (knownOwner.isEmpty() && state.hasThirdLevel()) {
+        if (knownOwner.isEmpty() && state.supports(PartitionFeature.BOOT_ADOPTION)) {
             state.robots.adoptBoot(sender.slot, bootId);
         }
         RobotState owner = knownOwner.orElse(sender);
@@ -288,7 +290,9 @@ final class ReportApplier {
 
         addCounters(row, counters);
         long gatewayEpochMillis = state.epochMillis - getMillisSinceArrival(row);
-        long arrivalEpochMillis = state.hasThirdLevel() ? state.arrivalEpochMillis : gatewayEpochMillis;
+        long arrivalEpochMillis = state.supports(PartitionFeature.MONOTONIC_ARRIVAL_TIMES)
+                ? state.arrivalEpochMillis
+                : gatewayEpochMillis;
         state.openSegment.appendBlock(
                 streamIndex, block.withDelay(arrivalEpochMillis - gatewayEpochMillis), arrivalEpochMillis, late);
     }
@@ -299,10 +303,10 @@ final class ReportApplier {
         long modelId = batch.getModelIds(columns.getInt(row, ReportColumn.MODEL_INDEX));
         // The age of a block is that of its last report, which is recent even if the block spans an outage.
         long delayMillis = block.ageMillis()
-                + (state.hasFourthLevel() ? totals.spanMillis() : 0)
-                + (state.hasFifthLevel() ? getMillisSinceArrival(row) : 0);
+                + (state.supports(PartitionFeature.BLOCK_SPAN_DELAY) ? totals.spanMillis() : 0)
+                + (state.supports(PartitionFeature.GATEWAY_WAIT_DELAY) ? getMillisSinceArrival(row) : 0);
         boolean addsEvidence = late
-                || (state.hasThirdLevel()
+                || (state.supports(PartitionFeature.TIMELINE_RUNS)
                         && (delayMillis > PartitionState.MAX_DELAY_MILLIS
                                 || robotRows.get(slot, Field.STREAM_MODEL_ID) != modelId));
         if (!addsEvidence && !OpenReportPeriod.isOpen(robotRows, slot)) {
@@ -337,8 +341,8 @@ final class ReportApplier {
 
     /** The rules up to feature level 6. */
     private void rewriteTimeline(RobotState robot, OpenReportPeriod period, long firstMillis, long lastMillis) {
-        if (!state.hasThirdLevel()) {
-            robot.setTimeline(robot.getTimeline().withPastModel(period.firstSeconds(), period.modelId()));
+        if (!state.supports(PartitionFeature.TIMELINE_RUNS)) {
+            robot.setTimeline(robot.getTimeline().withChanges(changes -> ChangeListTimelines.addLateReport(changes, period.firstSeconds(), period.modelId())));
             return;
         }
         robot.editTimeline(runs -> runs.addReports(
@@ -346,8 +350,8 @@ final class ReportApplier {
                 period.lastSeconds(),
                 period.modelId(),
                 robot.findCohortIdAt(state.toEpochMillis(firstMillis)),
-                state.hasFifthLevel()));
-        if (state.hasSixthLevel() && robot.isRunning(period.bootId(), period.modelId())) {
+                state.supports(PartitionFeature.ORDERED_TIMELINE_EVIDENCE)));
+        if (state.supports(PartitionFeature.RESTORED_RUNNING_MODEL) && robot.isRunning(period.bootId(), period.modelId())) {
             robot.editTimeline(runs -> runs.restoreRunningModel(
                     period.lastSeconds(), period.modelId(), robot.findCohortIdAt(state.toEpochMillis(lastMillis))));
         }
@@ -355,7 +359,8 @@ final class ReportApplier {
 
     /** The robot's wall clock dates the spool of an earlier boot, and can put it before that boot's last contact. */
     private long findMinSeconds(int row, EncodedBlock block) {
-        return state.hasFifthLevel() && columns.getInt(row, ReportColumn.EARLIER_BOOT) != 0
+        return state.supports(PartitionFeature.SPOOLS_AFTER_LAST_CONTACT)
+                        && columns.getInt(row, ReportColumn.EARLIER_BOOT) != 0
                 ? state.robots
                         .getRobotForChange(slots[row])
                         .findLastContactBeforeSpool(columns.getLong(row, ReportColumn.BOOT_ID), block.firstSequence())

@@ -159,7 +159,7 @@ public final class RobotQueries {
                 .sorted(Comparator.comparingInt(robot -> -robot.getEventCount()))
                 .limit(query.getLimit())
                 .forEach(worst::addRobots);
-        if (state.hasThirdLevel() && query.getRobotIdsCount() == 0) {
+        if (query.getRobotIdsCount() == 0) {
             addMovedRobots(query, worst);
         }
         return worst.build();

@@ -1,6 +1,7 @@
 package dev.koru.ingest.state;
 
 import dev.koru.ingest.encoding.RangeSet;
+import dev.koru.ingest.migration.PartitionFeature;
 import dev.koru.ingest.proto.CohortPeriod;
 import dev.koru.ingest.proto.RobotSnapshot;
 import dev.koru.ingest.proto.SiteTotals;
@@ -12,8 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +31,7 @@ final class RobotState {
     /** Excludes the ranges of archived boots. */
     static final int MAX_RANGE_COUNT = 16_384;
 
-    /**
-     * Up to feature level 3, the oldest reports of a boot that the gate has not counted are given up beyond this. From level 4,
-     * the scored ranges are merged across stored reports at each multiple of it.
-     */
+    /** The scored ranges of a boot are merged across stored reports at each multiple of this. */
     private static final int MAX_SCORED_RANGE_COUNT = 256;
 
     /** The archive has no statuses, and frames of consecutive boots can overtake each other. */
@@ -75,7 +73,7 @@ final class RobotState {
     List<Long> adoptedBootIds = List.of();
 
     private final RobotRows rows;
-    private final BooleanSupplier hasFourthLevel;
+    private final Predicate<PartitionFeature> features;
     private final List<BootState> boots = new ArrayList<>(0);
     private BootArchive archive = BootArchive.EMPTY;
 
@@ -85,9 +83,9 @@ final class RobotState {
     private @Nullable BootState currentBoot;
     private int rangeCount;
 
-    RobotState(String name, RobotRows rows, BooleanSupplier hasFourthLevel) {
+    RobotState(String name, RobotRows rows, Predicate<PartitionFeature> features) {
         this.name = name;
-        this.hasFourthLevel = hasFourthLevel;
+        this.features = features;
         this.rows = rows;
     }
 
@@ -236,7 +234,7 @@ final class RobotState {
         RangeSet scored = boot.scoredSequences;
         List<RangeSet.Range> newRanges = scored.findMissingRanges(range.first(), range.last());
         scored.addRange(range.first(), range.last());
-        if (hasFourthLevel.getAsBoolean()) {
+        if (features.test(PartitionFeature.MERGED_SCORED_RANGES)) {
             mergeScoredRanges(boot);
         } else if (scored.getRangeCount() > MAX_SCORED_RANGE_COUNT) {
             scored.addRange(1, scored.getRanges().get(1).last());
@@ -284,7 +282,7 @@ final class RobotState {
         }
     }
 
-    /** Returns true if an agent of the first release sent the boot's summaries, which do not name their reports. */
+    /** Returns true if the boot's summaries do not name their reports. */
     boolean hasUnmatchedSummaries(long bootId) {
         return !rows.isCurrentBoot(slot, bootId)
                 && boots.stream()

@@ -1,5 +1,6 @@
 package dev.koru.ingest.state;
 
+import dev.koru.ingest.migration.PartitionFeature;
 import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.ingest.proto.RobotSnapshot;
 import dev.koru.protocol.wire.CohortDeparture;
@@ -9,7 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ final class RobotTable {
 
     final RobotRows rows;
 
-    private final BooleanSupplier hasFourthLevel;
+    private final Predicate<PartitionFeature> features;
     private final Map<String, RobotState> robotsByName = new HashMap<>();
     private final List<RobotState> robotsBySlot = new ArrayList<>();
     private final List<RobotSnapshot> snapshotsBySlot = new ArrayList<>();
@@ -41,13 +42,13 @@ final class RobotTable {
     private final BitSet slotsWithOtherSites = new BitSet();
     private final Map<Long, RobotState> robotsByAdoptedBoot = new HashMap<>();
 
-    RobotTable(RobotRows rows, BooleanSupplier hasFourthLevel) {
+    RobotTable(RobotRows rows, Predicate<PartitionFeature> features) {
         this.rows = rows;
-        this.hasFourthLevel = hasFourthLevel;
+        this.features = features;
     }
 
     RobotState findOrAddRobot(String name) {
-        return robotsByName.computeIfAbsent(name, absent -> new RobotState(name, rows, hasFourthLevel));
+        return robotsByName.computeIfAbsent(name, absent -> new RobotState(name, rows, features));
     }
 
     /** Adds the robot of the next slot, whose row is already restored. */
@@ -87,7 +88,7 @@ final class RobotTable {
             if (hasMoved
                     && robot.slot == RobotRows.NO_SLOT
                     && robot.equals(previous)
-                    && hasFourthLevel.getAsBoolean()) {
+                    && features.test(PartitionFeature.DEPARTURES_WITHOUT_CONTACT)) {
                 // An incident can be posted for a robot that has sent no frame to this partition.
                 allocateSlot(robot);
             }

@@ -1,5 +1,6 @@
 package dev.koru.ingest.state;
 
+import dev.koru.ingest.migration.PartitionFeature;
 import dev.koru.ingest.proto.SiteTotals;
 import dev.koru.protocol.report.MetricKey;
 import dev.koru.protocol.wire.MetricTotal;
@@ -22,7 +23,7 @@ final class SiteCounter {
     /** Makes the robot's row count for {@code siteName}. Totals whose site is unknown stay in it. */
     static void selectSite(PartitionState state, int slot, String siteName) {
         String previousName = state.robots.getRobot(slot).countedSiteName;
-        if (!state.hasThirdLevel() || siteName.equals(previousName)) {
+        if (!state.supports(PartitionFeature.SITE_TOTALS) || siteName.equals(previousName)) {
             return;
         }
         RobotState robot = state.robots.getRobotForChange(slot);

@@ -5,6 +5,7 @@ import dev.koru.cluster.SitePartitions;
 import dev.koru.consensus.SnapshotWriter;
 import dev.koru.consensus.UnreadableDataException;
 import dev.koru.ingest.encoding.Compression;
+import dev.koru.ingest.migration.PartitionFeature;
 import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.ingest.proto.PartitionSnapshot;
@@ -148,7 +149,7 @@ public final class SplitState {
             int lastSiteId = (int) state.robots.rows.get(robot.slot, RobotRows.Field.STREAM_SITE_ID);
             if (!isOwnSite.test(siteIdsByCohort.getOrDefault(robot.cohortId, lastSiteId))) {
                 state.robots.releaseRobot(robot);
-                if (state.hasThirdLevel()) {
+                if (state.supports(PartitionFeature.RELEASED_ROBOT_CLEANUP)) {
                     state.robotIncidents.clearRobot(robot.slot);
                 }
             }

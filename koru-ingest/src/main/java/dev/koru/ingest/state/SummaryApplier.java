@@ -2,6 +2,8 @@ package dev.koru.ingest.state;
 
 import dev.koru.count.PartitionCounter;
 import dev.koru.ingest.encoding.RangeSet;
+import dev.koru.ingest.migration.ChangeListTimelines;
+import dev.koru.ingest.migration.PartitionFeature;
 import dev.koru.ingest.state.RobotRows.Field;
 import dev.koru.protocol.report.ColumnReader;
 import dev.koru.protocol.report.MetricSummaryReader;
@@ -10,6 +12,7 @@ import dev.koru.protocol.report.SummaryBatchWriter;
 import dev.koru.protocol.report.SummaryColumn;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.RobotStatus;
+import dev.koru.protocol.wire.RobotStatusPage;
 import dev.koru.protocol.wire.SummaryBatch;
 import java.util.Arrays;
 import java.util.List;
@@ -64,7 +67,7 @@ final class SummaryApplier {
                 batch.getGatewayBootId(),
                 slots.length == 0 ? sealMillis : getArrivalMillis(slots.length - 1),
                 state.clockMillis);
-        state.counter.setDeferredSilence(state.hasFourthLevel());
+        state.counter.setDeferredSilence(state.supports(PartitionFeature.DEFERRED_SILENCE));
         state.counter.advanceWatermark(state.gateways.getWatermarkMillis());
         return new ApplyResult("", refusedRobotIds, acceptedCount, lateCount, duplicateCount, waitMillis);
     }
@@ -177,7 +180,7 @@ final class SummaryApplier {
             boolean isNewBoot = boot.status == null && isLatestFrame;
             RobotStatus previousStatus = robot.getStatus();
             recordEndOfSilence(robot, change.getStatus(), getArrivalMillis(row));
-            if (state.hasFifthLevel()) {
+            if (state.supports(PartitionFeature.ORDERED_TIMELINE_EVIDENCE)) {
                 long sendMillis = getArrivalMillis(row) - Integer.toUnsignedLong(change.getStatusDelayMillis());
                 if (isNewBoot
                         && previousStatus != null
@@ -193,30 +196,28 @@ final class SummaryApplier {
                         state.toEpochSeconds(sendMillis),
                         state.toEpochSeconds(state.clockMillis),
                         robot.cohortId,
-                        state.hasSixthLevel()));
+                        state.supports(PartitionFeature.RETAINED_BACKLOG_PERIODS)));
                 if (change.getStatus().getStopping() && isLatestFrame) {
                     long stopSeconds = state.toEpochSeconds(sendMillis);
                     addFallback(robot, change.getStatus(), stopSeconds, stopSeconds + 1);
                 }
-            } else if (state.hasThirdLevel()) {
+            } else if (state.supports(PartitionFeature.TIMELINE_RUNS)) {
                 robot.editTimeline(runs -> runs.addStatus(
                         state.toEpochSeconds(getArrivalMillis(row)),
                         state.toEpochSeconds(state.clockMillis),
                         change.getStatus().getRunningModelId(),
                         robot.cohortId,
-                        state.hasFourthLevel()));
+                        state.supports(PartitionFeature.OVERTAKEN_STATUSES)));
             }
             boot.status = change.getStatus();
         }
         if (isLatestFrame) {
             robot.setCurrentBoot(boot, state.clockMillis);
         }
-        if (!state.hasThirdLevel() && isLatestFrame && change.hasStatus() && boot.status != null) {
-            robot.setTimeline(robot.getTimeline()
-                    .withCurrentModel(
-                            state.toEpochSeconds(getArrivalMillis(row)),
-                            boot.status.getRunningModelId(),
-                            robot.cohortId));
+        if (!state.supports(PartitionFeature.TIMELINE_RUNS) && isLatestFrame && change.hasStatus() && boot.status != null) {
+            RobotStatusPage.ModelChange status = ModelTimeline.createChange(
+                    state.toEpochSeconds(getArrivalMillis(row)), boot.status.getRunningModelId(), robot.cohortId);
+            robot.setTimeline(robot.getTimeline().withChanges(changes -> ChangeListTimelines.addStatus(changes, status)));
         }
         return boot;
     }
@@ -275,13 +276,13 @@ final class SummaryApplier {
                         .markScoredIfNew(bootId, new RangeSet.Range(first, first + reportCount - 1));
     }
 
-    /** A summary without reports is a signal, or is from the first release. Only the latter makes hasUnmatchedSummaries true. */
+    /** A summary without reports is a signal, or does not name them. Only the latter makes hasUnmatchedSummaries true. */
     private void recordUnmatchedSummary(int row, long bootId, boolean isFirstOfBoot) {
         boolean hasEvidence = EVIDENCE_COLUMNS.stream().anyMatch(column -> columns.getInt(row, column) != 0);
         if ((getCounterFlags(row) & PartitionCounter.UNCLEAN_RESTART) != 0
-                || (state.hasThirdLevel() && isFirstOfBoot && !hasEvidence)) {
+                || (state.supports(PartitionFeature.SIGNAL_ONLY_BOOTS) && isFirstOfBoot && !hasEvidence)) {
             state.robots.getRobotForChange(slots[row]).markScored(bootId, RobotState.SIGNAL_RANGE);
-        } else if (state.hasThirdLevel()
+        } else if (state.supports(PartitionFeature.SIGNAL_ONLY_BOOTS)
                 && hasEvidence
                 && state.robots.getRobot(slots[row]).hasOnlySignals(bootId)) {
             state.robots.getRobotForChange(slots[row]).clearScoredRanges(bootId);

@@ -10,7 +10,6 @@ import dev.koru.consensus.UnreadableDataException;
 import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.encoding.Compression;
 import dev.koru.ingest.proto.PartitionEntry;
-import dev.koru.ingest.proto.UnwrittenSegment;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.RobotStatus;
@@ -32,22 +31,11 @@ class PartitionStateMachineTest {
         }
     }
 
-    @Test
-    void snapshotOfLevel2FailsWhileASegmentIsUnwritten() {
-        TestPartition partition = TestPartition.createAtLevel(FeatureLevels.MIN_WRITTEN);
-        partition.unwrittenSegments =
-                List.of(UnwrittenSegment.newBuilder().setNumber(7).build());
-
-        assertThatThrownBy(partition::writeSnapshot)
-                .isInstanceOf(IOException.class)
-                .hasMessageContaining("segment 7 cannot be written");
-    }
-
     /** The entries have feature level 2 before {@code upgradeStep}, and the latest level from then on. */
     private static void compareReplicas(long seed, int upgradeStep) throws IOException {
         SplittableRandom random = new SplittableRandom(seed);
-        TestPartition continuous = TestPartition.createAtLevel(FeatureLevels.MIN_WRITTEN);
-        TestPartition restarted = TestPartition.createAtLevel(FeatureLevels.MIN_WRITTEN);
+        TestPartition continuous = TestPartition.createAtLevel(FeatureLevels.SECOND);
+        TestPartition restarted = TestPartition.createAtLevel(FeatureLevels.SECOND);
         for (int step = 1; step <= 300; step++) {
             if (step == upgradeStep) {
                 continuous.featureLevel = FeatureLevels.MAX_SUPPORTED;
@@ -82,7 +70,7 @@ class PartitionStateMachineTest {
                     ByteString.copyFrom(body, 0, random.nextInt(10) == 0 ? random.nextInt(body.length) : body.length));
             try {
                 validator.validateEntry(
-                        entry.setFeatureLevel(FeatureLevels.MIN_WRITTEN).build());
+                        entry.setFeatureLevel(FeatureLevels.SECOND).build());
             } catch (IllegalArgumentException refusal) {
                 continue;
             }

@@ -58,7 +58,7 @@ class SiteCounterTest {
 
     @Test
     void totalsOfLevel2CountForTheSiteOfTheLastBlock() throws IOException {
-        TestPartition partition = TestPartition.createAtLevel(FeatureLevels.MIN_WRITTEN);
+        TestPartition partition = TestPartition.createAtLevel(FeatureLevels.SECOND);
         sendReport(partition, 0, 1, 2);
         partition.featureLevel = FeatureLevels.THIRD;
         sendReport(partition, 0, 2, 1);

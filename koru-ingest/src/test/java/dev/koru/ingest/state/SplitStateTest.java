@@ -134,7 +134,7 @@ class SplitStateTest {
 
     @Test
     void fleetSuppliesWhatASplitAtLevel2HasDropped() throws IOException {
-        TestPartition older = TestPartition.createAtLevel(FeatureLevels.MIN_WRITTEN);
+        TestPartition older = TestPartition.createAtLevel(FeatureLevels.SECOND);
         older.applyReports(TestFleet.createReportFrame(15, 1, 5));
         older.applySummaries(1, createSummary(15, 1));
         older.applyEntry(PartitionEntry.newBuilder().setSplit(SPLIT));
@@ -154,7 +154,7 @@ class SplitStateTest {
 
     @Test
     void reportsFromBeforeASplitAtLevel2KeepTheirSiteAndCohortAfterAMove() throws IOException {
-        TestPartition older = TestPartition.createAtLevel(FeatureLevels.MIN_WRITTEN);
+        TestPartition older = TestPartition.createAtLevel(FeatureLevels.SECOND);
         older.applyReports(TestFleet.createReportFrame(15, 1, 5));
         older.applyEntry(PartitionEntry.newBuilder().setSplit(SPLIT));
         older.featureLevel = FeatureLevels.FIFTH;
