@@ -75,18 +75,21 @@ public final class Node {
      * {@code time} must be the same for all of them.
      */
     public static void format(Disk disk, NodeConfig config, String adminToken, Instant time) throws IOException {
-        format(disk, config, new NodeConfig.Bootstrap(TokenSecrets.computeDigest(adminToken), time, null));
+        format(
+                disk,
+                config,
+                new NodeConfig.Bootstrap(TokenSecrets.computeDigest(adminToken), time, FeatureLevels.MIN_WRITTEN));
     }
 
     /** Like the other overload, from the values that {@code cluster init} wrote to the node's configuration. */
     static void format(Disk disk, NodeConfig config, NodeConfig.Bootstrap bootstrap) throws IOException {
         NodeSpec node = config.node();
         Topology topology = config.knownCluster().toTopology();
-        int featureLevel = Objects.requireNonNullElse(bootstrap.featureLevel(), FeatureLevels.MIN_WRITTEN);
+        int featureLevel = Objects.requireNonNullElse(bootstrap.featureLevel(), FeatureLevels.SECOND);
         Validation.require(
-                featureLevel >= FeatureLevels.MIN_WRITTEN && featureLevel <= FeatureLevels.MAX_SUPPORTED,
-                "bootstrap.feature_level is %d, but this release writes levels %d to %d; use the release that ran 'cluster init'"
-                        .formatted(featureLevel, FeatureLevels.MIN_WRITTEN, FeatureLevels.MAX_SUPPORTED));
+                featureLevel >= FeatureLevels.SECOND && featureLevel <= FeatureLevels.MAX_SUPPORTED,
+                "bootstrap.feature_level is %d, but this release supports levels %d to %d; use the release that ran 'cluster init'"
+                        .formatted(featureLevel, FeatureLevels.SECOND, FeatureLevels.MAX_SUPPORTED));
         claimDisk(disk, config);
         Disk logDirectory = Replica.openLogDirectory(disk);
         if (!disk.exists(FORMAT_MARKER_NAME)

@@ -83,7 +83,7 @@ class ClusterDirectoryTest {
         Files.writeString(configFile, config.replaceAll(" *feature_level: .*\n", ""));
         layout.writeConfig(layout.readConfig());
         assertThat(configFile).content().doesNotContain("feature_level");
-        assertThat(readFeatureLevel(formatVolume(layout, "earlier"))).isEqualTo(FeatureLevels.MIN_WRITTEN);
+        assertThat(readFeatureLevel(formatVolume(layout, "earlier"))).isEqualTo(FeatureLevels.SECOND);
 
         Files.writeString(configFile, config.replaceAll("feature_level: .*", "feature_level: 99"));
         assertThatThrownBy(() -> formatVolume(layout, "later")).hasMessageContaining("bootstrap.feature_level is 99");

@@ -18,7 +18,6 @@ import dev.koru.controller.proto.GatewayAddresses;
 import dev.koru.controller.state.AuditLog;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.Enrollments;
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.RobotStatusQuery;
@@ -175,9 +174,7 @@ public final class EnrollmentService implements EnrollmentApi {
                 .toEpochMilli();
         boolean isSaved =
                 Enrollments.isEnrolled(state, robotId) && Enrollments.isRenewable(state, robotId, fingerprint);
-        if (isSaved
-                || !FeatureLevels.hasThirdLevel(state.getSettings())
-                || !Enrollments.wasIssuedInLostHistory(state, robotId, issueMillis)) {
+        if (isSaved || !Enrollments.wasIssuedInLostHistory(state, robotId, issueMillis)) {
             return CompletableFuture.completedFuture(state);
         }
         return requests.saveCommand(Commands.createCommand(Commands.SYSTEM_ACTOR)

@@ -33,7 +33,6 @@ import dev.koru.controller.state.ModelChanges;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.SigningKeys;
 import dev.koru.controller.state.StoredDocuments;
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.runtime.BlockingCall;
@@ -90,7 +89,6 @@ public final class ModelService implements ModelApi {
             }
             ModelManifest manifest = SigningKeys.identifySigner(state, createManifest(registration), trustRoots);
             Models.checkUniqueness(state, manifest);
-            checkSignatureReplacement(state, manifest);
             return accessDisk(() ->
                     new Registration(registration, new ModelReceiver(uploads, manifest, registration.listingBytes())));
         });
@@ -153,16 +151,6 @@ public final class ModelService implements ModelApi {
             recalls.checkCommand(requests.getReplica().getReverter().getLoggedState(command), command);
             return new RevertRequest(requests.getReplica(), command).execute();
         }));
-    }
-
-    private static void checkSignatureReplacement(ControllerState state, ModelManifest manifest) {
-        if (!FeatureLevels.hasThirdLevel(state.getSettings())
-                && Models.findIndex(state, manifest.getDigest()).stream()
-                        .anyMatch(index -> SigningKeys.isSignerRevoked(
-                                state, state.getModels(index).getManifest()))) {
-            throw ApiException.conflict("the revoked signature of model '" + manifest.getName()
-                    + "' can be replaced only once every node is upgraded");
-        }
     }
 
     private static SetBaseline.Builder createBaseline(ControllerState state, String model, BaselineRequest request) {

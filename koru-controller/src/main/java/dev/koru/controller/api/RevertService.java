@@ -11,7 +11,6 @@ import dev.koru.controller.state.AuditLog;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.RollbackScope;
 import dev.koru.controller.state.StoredDocuments;
-import dev.koru.protocol.FeatureLevels;
 import java.util.concurrent.CompletableFuture;
 
 /** The rollout operations that take a model off robots. */
@@ -26,7 +25,7 @@ final class RevertService {
 
     CompletableFuture<RolloutStatus> rollBack(MutationContext context, String rollout, RollbackRequest request) {
         RollBack sent = toRollBack(rollout, request);
-        CompletableFuture<ControllerState> saved = adaptToLevel(context, sent)
+        CompletableFuture<ControllerState> saved = matchSavedForm(context, sent)
                 .thenCompose(rollback -> requests.revertAndSave(requests.createDecision(
                                 context, "rollout.rollback", RollbackScope.formatTarget(rollback), request.reason())
                         .setRollBack(rollback)));
@@ -52,16 +51,15 @@ final class RevertService {
     }
 
     /**
-     * Below feature level 3, a command has cohort ids only, and so must the repetition of one that was saved then. A name that
+     * The repetition of a command that was saved with cohort ids only must have that form. A name that
      * this replica does not know then needs the leader.
      */
-    private CompletableFuture<RollBack> adaptToLevel(MutationContext context, RollBack rollback) {
+    private CompletableFuture<RollBack> matchSavedForm(MutationContext context, RollBack rollback) {
         ControllerState local = requests.getReplica().getState();
         if (RollbackScope.isWholeRollout(rollback)
-                || (FeatureLevels.hasThirdLevel(local.getSettings())
-                        && AuditLog.findOperation(local, context.actor(), context.idempotencyKey())
-                                .filter(saved -> !saved.getTarget().equals(RollbackScope.formatTarget(rollback)))
-                                .isEmpty())) {
+                || AuditLog.findOperation(local, context.actor(), context.idempotencyKey())
+                        .filter(saved -> !saved.getTarget().equals(RollbackScope.formatTarget(rollback)))
+                        .isEmpty()) {
             return CompletableFuture.completedFuture(rollback);
         }
         try {

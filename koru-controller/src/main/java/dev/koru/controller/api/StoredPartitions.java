@@ -21,7 +21,7 @@ record StoredPartitions(Topology topology, Map<String, NodeHeartbeat> heartbeats
                 .orElse(0);
     }
 
-    /** Returns the ingest nodes whose partitions are unknown. A release of feature level 2 never reports them. */
+    /** Returns the ingest nodes whose partitions are unknown. */
     List<String> listSilentNodes() {
         return topology.getNodesList().stream()
                 .filter(Topology.Node::getIngest)

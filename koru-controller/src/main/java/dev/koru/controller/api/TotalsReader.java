@@ -1,6 +1,5 @@
 package dev.koru.controller.api;
 
-import dev.koru.api.Validation;
 import dev.koru.api.fleet.RobotQuery;
 import dev.koru.api.report.EventCounts;
 import dev.koru.api.report.MetricTotal;
@@ -9,7 +8,6 @@ import dev.koru.controller.peer.Futures;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Cohorts;
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.PartitionTotals;
 import dev.koru.protocol.wire.ReportCounts;
@@ -36,13 +34,8 @@ record TotalsReader(PartitionCaller partitions, Executor worker) {
         if (request.site() != null) {
             FleetService.selectRobots(state, new RobotQuery(request.site(), null, null))
                     .forEach(robot -> builder.addRobotIds(robot.id()));
-            if (FeatureLevels.hasThirdLevel(state.getSettings())) {
-                Cohorts.checkSites(state.getInventory().getTable(), List.of(request.site()));
-                builder.setSiteName(request.site());
-            }
-            Validation.require(
-                    builder.hasSiteName() || builder.getRobotIdsCount() > 0,
-                    "the inventory has no robots at site " + Validation.quote(request.site()));
+            Cohorts.checkSites(state.getInventory().getTable(), List.of(request.site()));
+            builder.setSiteName(request.site());
         }
         TotalsQuery query = builder.build();
         return Futures.collectResults(

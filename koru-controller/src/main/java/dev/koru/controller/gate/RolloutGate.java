@@ -82,11 +82,7 @@ final class RolloutGate implements AutoCloseable {
 
     /** Returns what adds the cohorts that have copied the watched promotion, if there are any. It looks once per state. */
     Optional<WatchExtension> extendWatch() {
-        if (copiesChecked
-                || gate == null
-                || gate.isConfirmingGrossHarm()
-                || !Rollouts.isWatched(rollout)
-                || !FeatureLevels.hasThirdLevel(state.getSettings())) {
+        if (copiesChecked || gate == null || gate.isConfirmingGrossHarm() || !Rollouts.isWatched(rollout)) {
             return Optional.empty();
         }
         copiesChecked = true;

@@ -15,7 +15,6 @@ import dev.koru.controller.state.Enrollments;
 import dev.koru.controller.state.OrderBuilder;
 import dev.koru.controller.state.OrderControl;
 import dev.koru.controller.state.OrderParts;
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.security.OrderSignatures;
@@ -107,10 +106,8 @@ public final class Reverter {
         ControllerState state = getLoggedState(command);
         Policies.checkCommand(state, command);
         Command.Builder ordered = command.toBuilder();
-        if (FeatureLevels.hasThirdLevel(applied.getSettings())) {
-            ordered.getOriginBuilder()
-                    .setOrderEpochMillis(context.environment().getWallTime().toEpochMilli());
-        }
+        ordered.getOriginBuilder()
+                .setOrderEpochMillis(context.environment().getWallTime().toEpochMilli());
         return issueOrder(state, ordered.build());
     }
 

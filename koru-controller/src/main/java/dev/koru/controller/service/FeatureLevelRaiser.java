@@ -43,7 +43,7 @@ public final class FeatureLevelRaiser {
             return;
         }
         if (getCommittedLevel() < FeatureLevels.MIN_WRITTEN) {
-            // No node below this level can connect.
+            // A node of an older release halts at this entry, with a request to upgrade it.
             attempt = raiseLevel(FeatureLevels.MIN_WRITTEN);
         } else if (getCommittedLevel() < FeatureLevels.MAX_SUPPORTED) {
             attempt = NodeReplicas.queryNodes(nodes, replica.getState().getTopology())

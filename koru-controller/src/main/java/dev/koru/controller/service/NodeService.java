@@ -149,10 +149,8 @@ public final class NodeService {
                 recovery.checkPartition(request.getPartitionUpdate());
                 if (!PartitionRecoveries.isSuperseded(replica.getState(), request.getPartitionUpdate())) {
                     Contact contact = subscribers.get(session);
-                    // A node of the second release does not report whether it reaches a leader.
-                    if (contact != null
-                            && contact.heartbeat.getMaxFeatureLevel() >= FeatureLevels.THIRD
-                            && !contact.heartbeat.getLeaderReachable()) {
+                    if (contact != null && !contact.heartbeat.getLeaderReachable()) {
+
                         replica.recordLeaderlessCounts();
                     }
                     gateRunner.acceptUpdate(request.getPartitionUpdate(), sentTimeMillis);
@@ -283,8 +281,7 @@ public final class NodeService {
     private boolean supportsCommittedLevel(NodeSession session) {
         int maxLevel =
                 Objects.requireNonNull(subscribers.get(session)).heartbeat.getMaxFeatureLevel();
-        return Math.max(FeatureLevels.MIN_WRITTEN, maxLevel)
-                >= FeatureLevels.getCommittedLevel(view.getView().settings());
+        return maxLevel >= FeatureLevels.getCommittedLevel(view.getView().settings());
     }
 
     private void sendConfirmation(NodeSession session, long requestId, boolean confirmed) {

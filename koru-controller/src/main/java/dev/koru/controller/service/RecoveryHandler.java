@@ -7,7 +7,6 @@ import dev.koru.controller.state.Generations;
 import dev.koru.controller.state.PartitionRecoveries;
 import dev.koru.controller.state.RecoveryControl;
 import dev.koru.controller.state.ReportedPromotions;
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.ControllerResponse;
 import dev.koru.protocol.wire.PartitionUpdate;
 import dev.koru.protocol.wire.PromotionReports;
@@ -32,10 +31,9 @@ public final class RecoveryHandler {
         proposeIfDue(state -> RecoveryControl.createCommand(state, superseded));
     }
 
-    /** Below feature level 5 there is no answer, so the gateway repeats {@code reports} until the level has risen. */
     void savePromotions(NodeSession session, PromotionReports reports) {
         ControllerState state = replica.getState();
-        if (!replica.canAppend() || !FeatureLevels.hasFifthLevel(state.getSettings())) {
+        if (!replica.canAppend()) {
             return;
         }
         ReportedPromotions.createCommand(state, reports)

@@ -13,9 +13,7 @@ import dev.koru.controller.state.RecoveryControl;
 import dev.koru.controller.state.ReturnedRollouts;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.count.CriticalMetrics;
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
-import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.CriticalMetric;
 import dev.koru.protocol.wire.MonitoredRollouts;
 import dev.koru.protocol.wire.RetiredRobots;
@@ -34,17 +32,16 @@ final class ViewBuilder {
                         == previousState.getSettings().getFeatureLevel()
                 && state.getLineages().equals(previousState.getLineages());
         boolean sameInventory = state.getInventory().equals(previousState.getInventory());
-        boolean sameAssignments = unchanged
-                && sameInventory
-                && state.getSettings().getFeatureLevel()
-                        == previousState.getSettings().getFeatureLevel();
+        boolean sameAssignments = unchanged && sameInventory;
         previousState = state;
         view = new ClusterView(
                 state.getStamp(),
                 state.getSettings(),
                 state.getTopology(),
                 state.getInventory().getTable(),
-                sameAssignments ? view.assignments() : buildAssignments(state),
+                sameAssignments
+                        ? view.assignments()
+                        : FormerCohorts.addRevocations(state, DesiredStates.buildAssignments(state)),
                 unchanged ? view.rollouts() : buildMonitoredRollouts(state),
                 RecoveryControl.describeRevocations(state),
                 sameInventory ? view.retiredRobots() : listRetiredRobots(state.getInventory()),
@@ -61,13 +58,6 @@ final class ViewBuilder {
             }
         }
         return robots.build();
-    }
-
-    private static Assignments buildAssignments(ControllerState state) {
-        Assignments assignments = DesiredStates.buildAssignments(state);
-        return FeatureLevels.hasThirdLevel(state.getSettings())
-                ? FormerCohorts.addRevocations(state, assignments)
-                : assignments;
     }
 
     private static MonitoredRollouts buildMonitoredRollouts(ControllerState state) {

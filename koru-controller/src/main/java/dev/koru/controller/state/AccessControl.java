@@ -5,6 +5,7 @@ import dev.koru.api.ErrorCode;
 import dev.koru.api.Validation;
 import dev.koru.api.access.Role;
 import dev.koru.api.rollout.Decision;
+import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.AccessState;
 import dev.koru.controller.proto.ChangeAccess;
 import dev.koru.controller.proto.ControllerState;
@@ -104,7 +105,7 @@ public final class AccessControl {
         TokenRecord.Builder created = token.toBuilder().setOrigin(transaction.getOrigin());
         if (token.getRole().equals(Role.ENROLLER.name())
                 && !token.hasExpiryEpochMillis()
-                && !transaction.hasFirstLevel()) {
+                && transaction.supports(ControllerFeature.EXPIRING_ENROLLER_TOKENS)) {
             created.setExpiryEpochMillis(
                     transaction.getOrigin().getEpochMillis() + DEFAULT_ENROLLER_VALIDITY.toMillis());
         }

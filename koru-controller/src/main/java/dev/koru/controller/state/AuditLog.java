@@ -2,6 +2,7 @@ package dev.koru.controller.state;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
+import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.AuditPage;
 import dev.koru.controller.proto.AuditRecord;
 import dev.koru.controller.proto.Command;
@@ -9,7 +10,6 @@ import dev.koru.controller.proto.CommandOrBuilder;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Operation;
 import dev.koru.controller.proto.Origin;
-import dev.koru.protocol.FeatureLevels;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -105,7 +105,7 @@ public final class AuditLog {
 
     /** A revert that was saved from a robot's copy of its order has only the start of its reason. */
     private static Operation normalizeOperation(ControllerState state, CommandOrBuilder command, Operation operation) {
-        return OrderControl.isRevert(command) && FeatureLevels.hasThirdLevel(state.getSettings())
+        return OrderControl.isRevert(command) && ControllerFeature.ABBREVIATED_REVERT_REASONS.isSupportedBy(state)
                 ? operation.toBuilder()
                         .setDetail(OrderBuilder.abbreviateReason(operation.getDetail()))
                         .build()
@@ -114,7 +114,7 @@ public final class AuditLog {
 
     private static void removeExpiringRecords(ControllerState.Builder state, int pageIndex) {
         if (pageIndex >= 0) {
-            Set<String> expiringActions = FeatureLevels.hasThirdLevel(state.getSettings())
+            Set<String> expiringActions = ControllerFeature.EXPIRING_INCIDENT_RECORDS.isSupportedBy(state)
                     ? Set.of(ENROLL_ACTION, POST_INCIDENTS_ACTION)
                     : Set.of(ENROLL_ACTION);
             List<AuditRecord> retained = state.getAuditPages(pageIndex).getRecordsList().stream()

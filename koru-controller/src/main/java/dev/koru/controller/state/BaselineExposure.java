@@ -1,9 +1,9 @@
 package dev.koru.controller.state;
 
+import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Departures;
 import dev.koru.controller.proto.Lineage;
-import dev.koru.protocol.FeatureLevels;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -48,7 +48,7 @@ public final class BaselineExposure {
                 state.getLineages(),
                 lineage -> lineage.getPromotionsCount() + lineage.getRevokedDigestsCount() > 0
                         || (lineage.getClearedPromotionsCount() > 0
-                                && FeatureLevels.hasFifthLevel(state.getSettings())));
+                                && ControllerFeature.INHERITED_CLEARED_HISTORIES.isSupportedBy(state)));
         BitSet switchedRobotIds = new BitSet();
         for (Departures departures : state.getInventory().getDeparturesList()) {
             for (int index = 0; index < departures.getRobotIdsCount(); index++) {

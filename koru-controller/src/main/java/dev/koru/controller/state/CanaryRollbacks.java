@@ -4,7 +4,6 @@ import dev.koru.cluster.RecoveredRevocations;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.RolloutRecord;
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.ModelManifest;
@@ -52,8 +51,7 @@ public final class CanaryRollbacks {
      * {@code view} has rolled back and assigns nowhere. A later view, or a reported promotion, shows a retry and prevents that.
      */
     static ViewUpdate extendRevocations(ControllerState state, ViewUpdate view) {
-        if (!FeatureLevels.hasFifthLevel(state.getSettings())
-                || RecoveredRevocations.containsLaterStamp(state.getRevocations(), view.getStamp())) {
+        if (RecoveredRevocations.containsLaterStamp(state.getRevocations(), view.getStamp())) {
             return view;
         }
         Set<String> rejectedDigests = listRejectedDigests(view.getAssignments());

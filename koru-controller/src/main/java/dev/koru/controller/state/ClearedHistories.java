@@ -72,7 +72,7 @@ final class ClearedHistories {
 
     /**
      * Returns {@code resumed} with the revoked baseline that began the history of {@code cleared}, if its promotion has no other
-     * fallback. The rollback of a downgrade keeps that model too, so that the promotion can be rolled back. Needs feature level 5.
+     * fallback. The rollback of a downgrade keeps that model too, so that the promotion can be rolled back.
      */
     static Lineage keepLastFallback(Lineage cleared, Lineage resumed) {
         if (cleared.getClearedPromotionsCount() == 0

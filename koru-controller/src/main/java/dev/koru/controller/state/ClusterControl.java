@@ -2,6 +2,7 @@ package dev.koru.controller.state;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
+import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.ChangeNodes;
 import dev.koru.controller.proto.ChangeSettings;
 import dev.koru.controller.proto.ControllerState;
@@ -64,7 +65,7 @@ final class ClusterControl {
         }
         if (change.hasReportRetentionDays()) {
             settings.setReportRetentionDays(change.getReportRetentionDays());
-            if (transaction.hasThirdLevel()) {
+            if (transaction.supports(ControllerFeature.RETENTION_GENERATION)) {
                 settings.setRetentionGeneration(state.getStamp().getGeneration());
             }
         }

@@ -1,11 +1,11 @@
 package dev.koru.controller.state;
 
+import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.LineageTable;
 import dev.koru.controller.proto.RolloutRecord;
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.FleetTable;
 import java.util.ArrayList;
@@ -32,15 +32,13 @@ import java.util.function.UnaryOperator;
  *   <li>In the first import, the default model. Otherwise none, so that the robots keep their installed model.
  * </ol>
  *
- * <p>From feature level 5, a history that a restore has cleared counts too, and is copied as a cleared one.
+ * <p>A history that a restore has cleared counts too, and is copied as a cleared one.
  */
 final class CohortInheritance {
     private final ControllerState.Builder state;
     private final Inventory previous;
     private final FleetTable table;
     private final LineageTable lineages;
-    private final boolean hasFifthLevel;
-    private final boolean hasSixthLevel;
 
     /** By destination cohort, the number of robots from each source cohort. */
     private final Map<Integer, Map<Integer, Integer>> arrivalCounts = new HashMap<>();
@@ -53,8 +51,6 @@ final class CohortInheritance {
         this.previous = previous;
         table = state.getInventory().getTable();
         lineages = state.getLineages();
-        hasFifthLevel = FeatureLevels.hasFifthLevel(state.getSettings());
-        hasSixthLevel = FeatureLevels.hasSixthLevel(state.getSettings());
     }
 
     static void assignLineages(ControllerState.Builder state, Inventory previous) {
@@ -84,8 +80,9 @@ final class CohortInheritance {
                     ? Lineages.getLineage(lineages, cohortId)
                     : LostCohorts.applyDeferredRevocations(state, cohortId, initial);
             Lineage inherited = findTemplate(cohortId)
-                    .filter(template ->
-                            !existed || !hasSixthLevel || !WatchCopies.isExcluded(state, template, cohortId))
+                    .filter(template -> !existed
+                            || !ControllerFeature.EXCLUDED_COHORT_INHERITANCE.isSupportedBy(state)
+                            || !WatchCopies.isExcluded(state, template, cohortId))
                     .map(template -> portableTemplates.computeIfAbsent(template, this::removeLocalRevocations))
                     .map(template -> template.toBuilder()
                             .setCopiedAfterRestore(template.getPromotionsCount() == 0)
@@ -95,7 +92,7 @@ final class CohortInheritance {
             Lineage supported = supportedLineages.computeIfAbsent(
                     Map.entry(inherited, table.getCohorts(cohortId).getHardwareRevision()),
                     key -> removeUnsupportedModels(key.getKey(), key.getValue()));
-            Lineage lineage = hasFifthLevel
+            Lineage lineage = ControllerFeature.INHERITED_CLEARED_HISTORIES.isSupportedBy(state)
                             && !existed
                             && supported.getPromotionsCount() + supported.getClearedPromotionsCount() == 0
                     ? supported.toBuilder()
@@ -165,7 +162,7 @@ final class CohortInheritance {
     /** Finds the known-good model of over half of {@code robotCount} robots, and returns the lineage of its largest cohort. */
     private Optional<Lineage> findMajority(Collection<Integer> cohortIds, IntUnaryOperator weights, int robotCount) {
         return findMajority(cohortIds, weights, robotCount, UnaryOperator.identity())
-                .or(() -> hasFifthLevel
+                .or(() -> ControllerFeature.INHERITED_CLEARED_HISTORIES.isSupportedBy(state)
                         ? findMajority(cohortIds, weights, robotCount, ClearedHistories::getLastKnownLineage)
                         : Optional.empty());
     }
@@ -210,8 +207,7 @@ final class CohortInheritance {
     }
 
     /**
-     * Returns whether a restore may have lost a promotion of {@code digest} in a cohort that has not revoked it. Below feature
-     * level 6, only a rollout that the backup lacks counts.
+     * Returns whether a restore may have lost a promotion of {@code digest} in a cohort that has not revoked it.
      */
     private boolean mayRunElsewhere(String digest) {
         BitSet unrevoked = Cohorts.subtract(
@@ -219,7 +215,7 @@ final class CohortInheritance {
                 Lineages.findCohorts(
                         lineages, lineage -> lineage.getRevokedDigestsList().contains(digest)));
         return Rollouts.findLatest(state, digest)
-                .map(latest -> hasSixthLevel
+                .map(latest -> ControllerFeature.INHERITED_RETURNED_ROLLBACKS.isSupportedBy(state)
                         && latest.getState() == RolloutRecord.State.ROLLED_BACK
                         && LostPromotions.isInterrupted(state, latest)
                         && Rollouts.getMemberCohorts(latest).intersects(unrevoked))
@@ -228,10 +224,12 @@ final class CohortInheritance {
 
     /** A cohort for whose hardware the known-good release has no files keeps its installed model. */
     private Lineage removeUnsupportedModels(Lineage lineage, String revision) {
-        if (hasFifthLevel && lineage.getClearedPromotionsCount() > 0) {
+        if (ControllerFeature.INHERITED_CLEARED_HISTORIES.isSupportedBy(state)
+                && lineage.getClearedPromotionsCount() > 0) {
             Lineage lastKnown = removeUnsupportedModels(ClearedHistories.getLastKnownLineage(lineage), revision);
             // A revoked model can be the last fallback.
-            return hasSixthLevel && lastKnown.getPromotionsCount() > 0
+            return ControllerFeature.INHERITED_RETURNED_ROLLBACKS.isSupportedBy(state)
+                            && lastKnown.getPromotionsCount() > 0
                     ? ClearedHistories.removePromotions(lineage, promotion -> !supportsRevision(promotion, revision))
                     : ClearedHistories.clearHistory(lastKnown);
         }
@@ -274,7 +272,7 @@ final class CohortInheritance {
         }
         Lineage merged = template;
         for (String digest : own.getRevokedDigestsList()) {
-            boolean mayBeLastFallback = hasSixthLevel
+            boolean mayBeLastFallback = ControllerFeature.INHERITED_RETURNED_ROLLBACKS.isSupportedBy(state)
                     && template.getPromotionsCount() == 0
                     && template.getRevokedDigestsList().contains(digest);
             merged = Lineages.hasModel(own, digest) || mayBeLastFallback

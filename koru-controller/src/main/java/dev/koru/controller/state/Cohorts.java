@@ -94,7 +94,7 @@ public final class Cohorts {
     }
 
     /** Returns the hardware revision and the task. */
-    static List<String> getClassKey(FleetTable table, int cohortId) {
+    public static List<String> getClassKey(FleetTable table, int cohortId) {
         FleetTable.Cohort cohort = table.getCohorts(cohortId);
         return List.of(cohort.getHardwareRevision(), cohort.getTask());
     }

@@ -2,6 +2,9 @@ package dev.koru.controller.state;
 
 import dev.koru.api.ApiException;
 import dev.koru.consensus.UnreadableDataException;
+import dev.koru.controller.migration.ControllerFeature;
+import dev.koru.controller.migration.FirstLevelRules;
+import dev.koru.controller.migration.Upgrades;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Operation;
@@ -47,7 +50,7 @@ public final class Commands {
      * @throws UnreadableDataException if a later version of Koru wrote the command
      */
     public static ControllerState applyCommand(ControllerState state, Command received) {
-        Upgrades.checkReadable(received, received.getFeatureLevel());
+        ReadableData.checkMessage(received, received.getFeatureLevel());
         Command command = OrderControl.removeConflictingKey(state, received);
         if (OrderControl.isRepeatedOrder(state, command) || AuditLog.containsRequest(state, command)) {
             return state;
@@ -59,16 +62,17 @@ public final class Commands {
         if (command.getFeatureLevel() > FeatureLevels.FIRST || !FirstLevelRules.tryApply(transaction, command)) {
             applyBody(transaction, command);
         }
-        if (transaction.hasFirstLevel()) {
+        if (command.getFeatureLevel() == FeatureLevels.FIRST) {
             FirstLevelRules.clearLaterFields(transaction.getState());
         }
-        if (transaction.hasFourthLevel() && command.hasSetBaseline()) {
+        if (transaction.supports(ControllerFeature.LOST_PROMOTIONS) && command.hasSetBaseline()) {
             LostPromotions.resumeWatch(transaction, command.getSetBaseline().getDigest());
-        } else if (transaction.hasFourthLevel() && command.getRegisterModel().getBaseline()) {
+        } else if (transaction.supports(ControllerFeature.LOST_PROMOTIONS)
+                && command.getRegisterModel().getBaseline()) {
             LostPromotions.resumeWatch(
                     transaction, command.getRegisterModel().getManifest().getDigest());
         }
-        if (transaction.hasThirdLevel()) {
+        if (transaction.supports(ControllerFeature.SIGNING_KEY_REVOCATION)) {
             SigningKeys.pauseRollouts(transaction);
         }
         AuditLog.appendRecord(transaction.getState(), command);

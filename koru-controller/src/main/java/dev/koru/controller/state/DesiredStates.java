@@ -4,7 +4,6 @@ import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.LineageTable;
 import dev.koru.controller.proto.RolloutRecord;
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.ModelManifest;
@@ -106,9 +105,7 @@ public final class DesiredStates {
         BitSet newArm = Rollouts.getCandidateCohorts(rollout);
         Set<Integer> frozenSiteIds = new HashSet<>(rollout.getFrozenSiteIdsList());
         rollout.getUnfrozenSiteIdsList().forEach(frozenSiteIds::remove);
-        BitSet copies = active || !FeatureLevels.hasThirdLevel(state.getSettings())
-                ? new BitSet()
-                : Lineages.findPromotedCohorts(state.getLineages(), rollout.getId());
+        BitSet copies = active ? new BitSet() : Lineages.findPromotedCohorts(state.getLineages(), rollout.getId());
         Cohorts.unite(members, copies).stream()
                 .filter(cohortId -> active
                         || Lineages.getPromotingRolloutId(Lineages.getLineage(state.getLineages(), cohortId))
@@ -131,7 +128,7 @@ public final class DesiredStates {
         boolean probed = promoted != null && promoted.arm != Arm.PROMOTED;
         Lineage saved = state.getLineages().getLineages(inputs.lineageIndex);
         Lineage lineage = probed ? Lineages.demoteKnownGood(saved) : saved;
-        DesiredState.Builder desired = describeLineage(state, lineage).setReverted(!probed && saved.getReverted());
+        DesiredState.Builder desired = describeLineage(state, lineage);
         if (promoted != null) {
             desired.setWatched(Rollouts.isWatched(state.getRollouts(promoted.rolloutIndex)))
                     .setFrozen(promoted.frozen && !lineage.getReverted());
@@ -155,12 +152,10 @@ public final class DesiredStates {
                 .forEach(digest -> desired.addFallbacks(
                                 Models.getModel(state, digest).getManifest())
                         .addFallbackRolloutIds(Lineages.getRevertibleRolloutId(lineage, digest)));
-        if (FeatureLevels.hasFourthLevel(state.getSettings())) {
-            Lineages.listFallbacks(lineage).stream()
-                    .skip(MAX_FALLBACK_COUNT)
-                    .filter(digest -> !lineage.getRevokedDigestsList().contains(digest))
-                    .forEach(desired::addOlderFallbackDigests);
-        }
+        Lineages.listFallbacks(lineage).stream()
+                .skip(MAX_FALLBACK_COUNT)
+                .filter(digest -> !lineage.getRevokedDigestsList().contains(digest))
+                .forEach(desired::addOlderFallbackDigests);
         long rolloutId =
                 Lineages.getRevertibleRolloutId(lineage, desired.getKnownGood().getDigest());
         return desired.setRolloutId(rolloutId).setKnownGoodRolloutId(rolloutId);

@@ -143,7 +143,7 @@ public final class Enrollments {
     }
 
     /** Feature level 1 recorded the keys in the audit log only. */
-    static AccessState restoreFromAuditLog(ControllerState state) {
+    public static AccessState restoreFromAuditLog(ControllerState state) {
         Map<String, Long> fingerprints = new HashMap<>();
         AuditLog.streamRecords(state)
                 .map(AuditRecord::getOperation)

@@ -1,6 +1,7 @@
 package dev.koru.controller.state;
 
 import dev.koru.api.ApiException;
+import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.Inventory;
@@ -8,7 +9,6 @@ import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.LineageTable;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.RolloutRecordOrBuilder;
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.ModelManifest;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -28,7 +28,7 @@ final class Fallbacks {
         BitSet dependents = findOccupied(
                 state,
                 lineage -> lineage.getPromotionsCount() == 1 && Lineages.getPromotingRolloutId(lineage) == rolloutId);
-        if (FeatureLevels.hasFifthLevel(state.getSettings())
+        if (ControllerFeature.RESUMED_HISTORIES.isSupportedBy(state)
                 && state.getInterruptedRolloutIdsList().contains(rolloutId)) {
             // Each member had a model. If all of those are revoked, only the promotion that the restore has lost is
             // left.

@@ -19,7 +19,7 @@ public final class FormerCohorts {
 
     private FormerCohorts() {}
 
-    /** Sets {@code former_revoked_model_ids}, which needs feature level 3. */
+    /** Sets {@code former_revoked_model_ids}. */
     public static Assignments addRevocations(ControllerStateOrBuilder state, Assignments assignments) {
         Map<Integer, BitSet> lineagesByCohort = findFormerLineages(state);
         if (lineagesByCohort.isEmpty()) {

@@ -1,6 +1,7 @@
 package dev.koru.controller.state;
 
 import dev.koru.api.access.Role;
+import dev.koru.controller.migration.Upgrades;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
@@ -35,6 +36,7 @@ public final class Generations {
                 .setTopology(topology)
                 .build();
         Command command = Commands.createCommand(createOrigin(time))
+                .setFeatureLevel(FeatureLevels.getCommittedLevel(settings))
                 .setOperation(Commands.createOperation("cluster.init", settings.getClusterId(), ""))
                 .setCreateToken(TokenRecord.newBuilder()
                         .setName(ADMIN_TOKEN_NAME)
@@ -103,16 +105,14 @@ public final class Generations {
         return Math.max(previousGeneration + 1, time.getEpochSecond());
     }
 
-    /** Returns {@code backup} with the nodes of a rebuild. From feature level 4, it remembers {@code formerNodes} and its own. */
+    /** Returns {@code backup} with the nodes of a rebuild. It remembers {@code formerNodes} and its own. */
     public static ControllerState replaceTopology(
             ControllerState backup, Topology topology, List<Topology.Node> formerNodes, Instant time) {
         ControllerState.Builder state = backup.toBuilder().setTopology(topology).clearFormerNodes();
         recordNodeChange(state, time, "a rebuild created the nodes");
-        if (FeatureLevels.hasFourthLevel(backup.getSettings())) {
-            Stream.concat(backup.getTopology().getNodesList().stream(), formerNodes.stream())
-                    .distinct()
-                    .forEach(state::addFormerNodes);
-        }
+        Stream.concat(backup.getTopology().getNodesList().stream(), formerNodes.stream())
+                .distinct()
+                .forEach(state::addFormerNodes);
         return state.build();
     }
 

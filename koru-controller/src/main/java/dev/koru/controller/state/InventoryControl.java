@@ -2,6 +2,7 @@ package dev.koru.controller.state;
 
 import dev.koru.api.ApiException;
 import dev.koru.cluster.FleetChanges;
+import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.CommitImport;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Departures;
@@ -12,7 +13,7 @@ import dev.koru.protocol.wire.FleetTable;
 import java.util.Arrays;
 
 /** Applies inventory imports. An import is staged in small entries and becomes visible with its last one. */
-final class InventoryControl {
+public final class InventoryControl {
     private InventoryControl() {}
 
     /** The first fragment of an import discards the fragments of an abandoned one. */
@@ -35,7 +36,7 @@ final class InventoryControl {
         CohortInheritance.assignLineages(state, previous);
         recordDepartures(transaction, previous.getTable());
         RolloutReconciler.reconcileRollouts(transaction);
-        if (transaction.hasFourthLevel()) {
+        if (transaction.supports(ControllerFeature.MODEL_SPREAD_LIMIT)) {
             new ModelSpread(transaction).recordImport();
         }
         if (previous.getTable().getRobotNamesCount() > 0) {
@@ -45,7 +46,7 @@ final class InventoryControl {
     }
 
     /** Changes the inventory only, so the caller must give the new cohorts their lineages. */
-    static void applyFragments(ControllerState.Builder state, CommitImport commit) {
+    public static void applyFragments(ControllerState.Builder state, CommitImport commit) {
         Inventory previous = state.getInventory();
         checkStagedFragments(state, commit.getImportId(), commit.getFragmentCount());
         if (previous.getRevision() != commit.getExpectedRevision()) {
@@ -75,7 +76,7 @@ final class InventoryControl {
         }
         if (departures.getRobotIdsCount() > 0) {
             state.setInventory(state.getInventory().toBuilder().addDepartures(departures));
-            if (transaction.hasFifthLevel()) {
+            if (transaction.supports(ControllerFeature.MOVE_TIMES)) {
                 state.setSettings(state.getSettings().toBuilder()
                         .setMoveEpochMillis(transaction.getOrigin().getEpochMillis()));
             }

@@ -1,5 +1,6 @@
 package dev.koru.controller.state;
 
+import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.Lineage;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
 
 /**
  * Applies a rollback that a restore lost and that returns after the baseline. The baseline was declared without knowing of
- * it, so the rollback prevails. Needs feature level 4.
+ * it, so the rollback prevails.
  */
 final class LateRollbacks {
     private LateRollbacks() {}
@@ -59,8 +60,7 @@ final class LateRollbacks {
     }
 
     /**
-     * Returns the rollouts that started in a later generation than that of {@code stamp}. Below feature level 5, it omits those that
-     * a further restore has interrupted.
+     * Returns the rollouts that started in a later generation than that of {@code stamp}.
      */
     static Set<Long> findLaterRolloutIds(Transaction transaction, Stamp stamp) {
         ControllerState.Builder state = transaction.getState();
@@ -68,12 +68,13 @@ final class LateRollbacks {
                 .filter(decision -> decision.getKind() == DecisionRecord.Kind.START
                         && decision.getStamp().getGeneration() > stamp.getGeneration())
                 .filter(decision -> !LostPromotions.isInterrupted(state, state.getRollouts(decision.getRolloutIndex()))
-                        || (transaction.hasFifthLevel() && !LostPromotions.isLostStart(decision)))
+                        || (transaction.supports(ControllerFeature.REPORTED_PROMOTIONS)
+                                && !LostPromotions.isLostStart(decision)))
                 .map(decision -> state.getRollouts(decision.getRolloutIndex()))
                 .filter(rollout -> !rollout.getReconstructed())
                 .map(RolloutRecord::getId)
                 .collect(Collectors.toCollection(HashSet::new));
-        // Only feature level 6 saves the generation, which the start decision of a lost rollout does not show.
+        // The start decision of a lost rollout does not show its generation.
         Stream.concat(state.getRolloutsList().stream(), state.getLostRolloutsList().stream())
                 .filter(rollout -> rollout.getStartGeneration() > stamp.getGeneration())
                 .forEach(rollout -> rolloutIds.add(rollout.getId()));

@@ -68,7 +68,7 @@ public final class Lineages {
         return rolloutId;
     }
 
-    static boolean hasModel(Lineage lineage, String digest) {
+    public static boolean hasModel(Lineage lineage, String digest) {
         return lineage.getPromotionsList().stream()
                 .anyMatch(promotion -> promotion.getDigest().equals(digest));
     }
@@ -91,7 +91,7 @@ public final class Lineages {
                         .anyMatch(promotion -> promotion.getRolloutId() == rolloutId));
     }
 
-    static Lineage promoteModel(Lineage lineage, String digest, long rolloutId) {
+    public static Lineage promoteModel(Lineage lineage, String digest, long rolloutId) {
         List<Lineage.Promotion> promotions = new ArrayList<>(lineage.getPromotionsList());
         promotions.add(Lineage.Promotion.newBuilder()
                 .setDigest(digest)
@@ -103,7 +103,7 @@ public final class Lineages {
     }
 
     /** Removes every promotion of the model, so that no later rollback or recall can return to it. */
-    static Lineage revokeModel(Lineage lineage, String digest) {
+    public static Lineage revokeModel(Lineage lineage, String digest) {
         return addRevocation(removeModel(lineage, digest), digest);
     }
 
@@ -169,12 +169,13 @@ public final class Lineages {
                 : lineage.toBuilder().addRevokedDigests(digest).build();
     }
 
-    static void changeAllCohorts(ControllerState.Builder state, UnaryOperator<Lineage> change) {
+    public static void changeAllCohorts(ControllerState.Builder state, UnaryOperator<Lineage> change) {
         changeCohorts(state, cohortId -> true, change);
     }
 
     /** Applies {@code change} once to each distinct lineage of the cohorts that match {@code filter}. */
-    static void changeCohorts(ControllerState.Builder state, IntPredicate filter, UnaryOperator<Lineage> change) {
+    public static void changeCohorts(
+            ControllerState.Builder state, IntPredicate filter, UnaryOperator<Lineage> change) {
         LineageTable table = state.getLineages();
         LineageTable.Builder changed = LineageTable.newBuilder();
         Map<Lineage, Integer> newIndexes = new LinkedHashMap<>();

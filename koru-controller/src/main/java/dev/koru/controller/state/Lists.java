@@ -6,7 +6,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** List operations that the JDK lacks. */
-final class Lists {
+public final class Lists {
     private Lists() {}
 
     static <T> OptionalInt findIndex(List<T> elements, Predicate<T> filter) {
@@ -15,12 +15,12 @@ final class Lists {
                 .findFirst();
     }
 
-    static <T> List<T> takeLast(List<T> elements, int maxCount) {
+    public static <T> List<T> takeLast(List<T> elements, int maxCount) {
         return elements.subList(Math.max(0, elements.size() - maxCount), elements.size());
     }
 
     /** Returns a copy of {@code elements} without those that match {@code filter}. */
-    static <T> List<T> removeMatches(List<T> elements, Predicate<T> filter) {
+    public static <T> List<T> removeMatches(List<T> elements, Predicate<T> filter) {
         return elements.stream().filter(filter.negate()).toList();
     }
 }

@@ -75,7 +75,7 @@ final class LostCohorts {
 
     /**
      * Keeps the returned rollback of a whole lost rollout, which may have had erased cohorts. That of a downgrade to a baseline is
-     * not kept, because new robots can have it as their only model. Needs feature level 6.
+     * not kept, because new robots can have it as their only model.
      */
     static void deferRollback(ControllerState.Builder state, String digest) {
         boolean isBaseline = Models.findIndex(state, digest).stream()

@@ -1,12 +1,12 @@
 package dev.koru.controller.state;
 
+import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.LineageTable;
 import dev.koru.controller.proto.RolloutRecord;
-import dev.koru.protocol.FeatureLevels;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -39,7 +39,7 @@ final class LostPromotions {
 
     /** Returns {@code backup} with the monitored rollouts of its {@code successor} whose cohorts and metrics it has. */
     static ControllerState addLostRollouts(ControllerState backup, ControllerState successor) {
-        if (!FeatureLevels.hasFourthLevel(backup.getSettings())
+        if (!ControllerFeature.LOST_PROMOTIONS.isSupportedBy(backup)
                 || !Metrics.listDefinitions(backup).containsAll(Metrics.listDefinitions(successor))) {
             return backup;
         }
@@ -57,14 +57,14 @@ final class LostPromotions {
                 .build();
     }
 
-    /** Runs after a baseline of {@code digest}. Needs feature level 4. */
+    /** Runs after a baseline of {@code digest}. */
     static void resumeWatch(Transaction transaction, String digest) {
         ControllerState.Builder state = transaction.getState();
         BitSet declared = Cohorts.intersect(
                 Lineages.findCohorts(state.getLineages(), lineage -> Lineages.isKnownGood(lineage, digest)),
                 Lineages.findCohorts(
                         transaction.getPreviousState().getLineages(), lineage -> lacksPromotion(lineage, digest)));
-        if (transaction.hasFifthLevel()) {
+        if (transaction.supports(ControllerFeature.RESUMED_HISTORIES)) {
             declared.or(findResumedCohorts(transaction, digest));
         } else {
             addLostRollouts(transaction, digest, declared);
@@ -75,14 +75,14 @@ final class LostPromotions {
                 resumeRollout(transaction, rollout, cohortIds);
             }
         });
-        if (transaction.hasSixthLevel()) {
+        if (transaction.supports(ControllerFeature.RECONSTRUCTED_ROLLOUTS)) {
             ReconstructedRollouts.watchBaseline(transaction, digest);
         }
     }
 
     /**
-     * Groups {@code cohortIds} by the index of the rollout that may have promoted {@code digest} in them. From feature level 5,
-     * that is the model's latest rollout of which a cohort is a member, if a restore has interrupted it. Otherwise it is the
+     * Groups {@code cohortIds} by the index of the rollout that may have promoted {@code digest} in them. That
+     * is the model's latest rollout of which a cohort is a member, if a restore has interrupted it. Otherwise it is the
      * model's latest rollout. The result is empty if the model has none.
      */
     static Map<Integer, BitSet> groupByRollout(ControllerStateOrBuilder state, String digest, BitSet cohortIds) {
@@ -99,7 +99,7 @@ final class LostPromotions {
             if (latestGroup == null) {
                 latestGroup = (BitSet) cohortIds.clone();
                 groups.put(index, latestGroup);
-            } else if (FeatureLevels.hasFifthLevel(state.getSettings()) && isInterrupted(state, rollout)) {
+            } else if (ControllerFeature.RESUMED_HISTORIES.isSupportedBy(state) && isInterrupted(state, rollout)) {
                 latestGroup.andNot(members);
                 groups.put(index, members);
             }
@@ -189,7 +189,7 @@ final class LostPromotions {
                 && !Lineages.hasModel(lastKnown, digest);
     }
 
-    /** Adds each declared cohort's last lost rollout of the model. Below feature level 5, it adds only the last of those. */
+    /** Adds each declared cohort's last lost rollout of the model.  */
     static void addLostRollouts(Transaction transaction, String digest, BitSet declared) {
         List<RolloutRecord> lostRollouts = transaction.getState().getLostRolloutsList();
         Deque<RolloutRecord> selected = new ArrayDeque<>();
@@ -198,7 +198,7 @@ final class LostPromotions {
             RolloutRecord lost = lostRollouts.get(index);
             if (Rollouts.hasModel(lost, digest)
                     && Rollouts.getMemberCohorts(lost).intersects(unmatched)
-                    && (selected.isEmpty() || transaction.hasFifthLevel())) {
+                    && (selected.isEmpty() || transaction.supports(ControllerFeature.RESUMED_HISTORIES))) {
                 selected.addFirst(lost);
                 unmatched.andNot(Rollouts.getMemberCohorts(lost));
             }

@@ -10,12 +10,12 @@ import java.util.List;
 import java.util.Map;
 
 /** Converts between JSON trees and messages with the same field names. A null value is an absent optional field. */
-final class MessageTrees {
+public final class MessageTrees {
     private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
     private MessageTrees() {}
 
-    static <B extends Message.Builder> B mergeTree(JsonNode tree, B builder) {
+    public static <B extends Message.Builder> B mergeTree(JsonNode tree, B builder) {
         for (Map.Entry<String, JsonNode> property : tree.properties()) {
             FieldDescriptor field = builder.getDescriptorForType().findFieldByName(property.getKey());
             if (field == null) {

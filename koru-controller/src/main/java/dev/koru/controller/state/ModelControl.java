@@ -3,6 +3,7 @@ package dev.koru.controller.state;
 import dev.koru.api.ApiException;
 import dev.koru.api.Labels;
 import dev.koru.api.Validation;
+import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.LabelModel;
@@ -21,7 +22,7 @@ import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 
 /** Applies the commands of the model registry. */
-final class ModelControl {
+public final class ModelControl {
     /** A further announcement displaces the oldest, whose registration then times out if it is still in progress. */
     private static final int MAX_ANNOUNCED_COUNT = 16;
 
@@ -42,7 +43,7 @@ final class ModelControl {
         ControllerState.Builder state = transaction.getState();
         String digest = command.getManifest().getDigest();
         Models.checkUniqueness(state, command.getManifest());
-        if (transaction.hasSixthLevel()) {
+        if (transaction.supports(ControllerFeature.DUPLICATE_RELEASE_CHECK)) {
             // The proposer's check misses a registration that is in progress.
             DuplicateReleases.checkFileOrder(state, command.getManifest());
         }
@@ -55,7 +56,8 @@ final class ModelControl {
         }
         int index = Models.getIndex(state, digest);
         ModelRecord.Builder model = state.getModels(index).toBuilder().clearDeleted();
-        if (transaction.hasThirdLevel() && SigningKeys.isSignerRevoked(state, model.getManifest())) {
+        if (transaction.supports(ControllerFeature.SIGNING_KEY_REVOCATION)
+                && SigningKeys.isSignerRevoked(state, model.getManifest())) {
             model.setManifest(command.getManifest());
         }
         state.setModels(index, model);
@@ -100,14 +102,14 @@ final class ModelControl {
     static void recallModel(Transaction transaction, String nameOrDigest) {
         String digest = markRecalled(transaction.getState(), nameOrDigest);
         int decisionCount = transaction.getState().getDecisionsCount();
-        if (transaction.hasFourthLevel()) {
+        if (transaction.supports(ControllerFeature.RECALL_SKIPS_REVOKED_FALLBACKS)) {
             Lineages.changeAllCohorts(
                     transaction.getState(), lineage -> Lineages.removeRevokedFallbacks(lineage, digest));
         }
         RollbackControl.rollBackMatches(
                 transaction, rollout -> Rollouts.hasModel(rollout, digest), DecisionRecord.Kind.RECALL);
         ControllerState previous = transaction.getPreviousState();
-        if (transaction.hasThirdLevel()
+        if (transaction.supports(ControllerFeature.RECALL_DECISIONS)
                 && !Models.getModel(previous, digest).getRecalled()
                 && transaction.getState().getDecisionsCount() == decisionCount) {
             transaction.saveModelDecision(
@@ -123,7 +125,7 @@ final class ModelControl {
     }
 
     /** Returns the digest of the model. */
-    static String markRecalled(ControllerState.Builder state, String nameOrDigest) {
+    public static String markRecalled(ControllerState.Builder state, String nameOrDigest) {
         int modelIndex = Models.getIndex(state, nameOrDigest);
         String digest = state.getModels(modelIndex).getManifest().getDigest();
         state.setModels(modelIndex, state.getModels(modelIndex).toBuilder().setRecalled(true));
@@ -132,7 +134,7 @@ final class ModelControl {
     }
 
     /** Keeps a revoked model from becoming the known-good model of future cohorts. */
-    static void clearDefault(ControllerState.Builder state, String digest) {
+    public static void clearDefault(ControllerState.Builder state, String digest) {
         if (state.getDefaultModelDigest().equals(digest)) {
             state.clearDefaultModelDigest();
         }
@@ -144,7 +146,7 @@ final class ModelControl {
         ModelManifest manifest = Models.getUsableModel(state, digest);
         BitSet accepting = Lineages.findCohorts(state.getLineages(), lineage -> acceptsBaseline(lineage, digest));
         BitSet selected = Cohorts.toSet(accepting.stream().filter(cohortFilter));
-        if (transaction.hasFifthLevel()) {
+        if (transaction.supports(ControllerFeature.RESUMED_HISTORIES)) {
             LostPromotions.addLostRollouts(
                     transaction, digest, Cohorts.subtract(selected, findLastHolders(state, digest)));
         }
@@ -152,13 +154,16 @@ final class ModelControl {
         if (latest.isPresent()
                 && latest.get().getState() != RolloutRecord.State.PROMOTED
                 && !LostPromotions.isInterrupted(state, latest.get())) {
-            selected.and(transaction.hasFifthLevel() ? findFormerHolders(state, digest, selected) : new BitSet());
+            selected.and(
+                    transaction.supports(ControllerFeature.RESUMED_HISTORIES)
+                            ? findFormerHolders(state, digest, selected)
+                            : new BitSet());
             if (selected.isEmpty()) {
                 throw ApiException.conflict("model '" + manifest.getName() + "' cannot be a baseline: "
                         + Rollouts.describeState(latest.get()));
             }
         }
-        if (transaction.hasFourthLevel()) {
+        if (transaction.supports(ControllerFeature.SITE_CACHE_BASELINES)) {
             Cohorts.findCacheCohorts(state).stream()
                     .filter(cohortId -> !Releases.supportsRevision(
                             manifest,
@@ -166,14 +171,15 @@ final class ModelControl {
                     .forEach(selected::clear);
         }
         Models.checkHardware(state.getInventory().getTable(), manifest, selected);
-        if (transaction.hasFourthLevel()) {
+        if (transaction.supports(ControllerFeature.MODEL_SPREAD_LIMIT)) {
             new ModelSpread(transaction).recordBaseline(digest, selected);
         }
         int modelIndex = Models.getIndex(state, digest);
         state.setModels(modelIndex, state.getModels(modelIndex).toBuilder().setBaseline(true));
         LostPromotions.groupByRollout(state, digest, selected).forEach((index, cohortIds) -> {
             RolloutRecord rollout = state.getRollouts(index);
-            if (transaction.hasFifthLevel() && LostPromotions.mayHaveLostPromotion(state, rollout)) {
+            if (transaction.supports(ControllerFeature.RESUMED_HISTORIES)
+                    && LostPromotions.mayHaveLostPromotion(state, rollout)) {
                 // The history can have the model already, if the rollout is a downgrade.
                 BitSet members = Cohorts.subtract(
                         Cohorts.intersect(cohortIds, Rollouts.getMemberCohorts(rollout)),
@@ -195,7 +201,7 @@ final class ModelControl {
             }
         });
         resumeHistories(transaction, selected, lineage -> ClearedHistories.resumeHistory(lineage, digest, 0));
-        if (transaction.hasThirdLevel()) {
+        if (transaction.supports(ControllerFeature.RESUMABLE_ROLLOUTS)) {
             RolloutReconciler.reconcileRollouts(transaction);
         }
     }
@@ -203,7 +209,9 @@ final class ModelControl {
     private static void resumeHistories(Transaction transaction, BitSet cohortIds, UnaryOperator<Lineage> resume) {
         Lineages.changeCohorts(transaction.getState(), cohortIds::get, lineage -> {
             Lineage resumed = resume.apply(lineage);
-            return transaction.hasFifthLevel() ? ClearedHistories.keepLastFallback(lineage, resumed) : resumed;
+            return transaction.supports(ControllerFeature.RESUMED_HISTORIES)
+                    ? ClearedHistories.keepLastFallback(lineage, resumed)
+                    : resumed;
         });
     }
 

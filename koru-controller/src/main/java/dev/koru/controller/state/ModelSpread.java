@@ -14,7 +14,7 @@ import java.util.TreeSet;
 
 /**
  * Limits the net number of robots to which the imports and baselines of operator tokens give a model without a rollout. It
- * is part of the state machine, so concurrent requests cannot exceed the limit together. Needs feature level 4.
+ * is part of the state machine, so concurrent requests cannot exceed the limit together.
  */
 final class ModelSpread {
     /** A model may grow by this share of the robots that have it from rollouts, admins or as new robots. */

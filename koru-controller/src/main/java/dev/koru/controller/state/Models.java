@@ -66,7 +66,7 @@ public final class Models {
         }
     }
 
-    static List<String> listRecalledDigests(ControllerStateOrBuilder state) {
+    public static List<String> listRecalledDigests(ControllerStateOrBuilder state) {
         return state.getModelsList().stream()
                 .filter(ModelRecord::getRecalled)
                 .map(model -> model.getManifest().getDigest())

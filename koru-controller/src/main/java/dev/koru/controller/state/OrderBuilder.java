@@ -43,7 +43,6 @@ public final class OrderBuilder {
     public static Optional<RevertOrder.Builder> tryCreateOrder(
             ControllerState published, ControllerState state, Command command) {
         BitSet exhausted = findExhaustedCohorts(published, state, Commands.applyCommand(state, command));
-        boolean hasThirdLevel = FeatureLevels.hasThirdLevel(state.getSettings());
         RevertOrder.Builder order = RevertOrder.newBuilder()
                 .setClusterId(state.getSettings().getClusterId())
                 .setActor(command.getOrigin().getActor())
@@ -66,7 +65,7 @@ public final class OrderBuilder {
             boolean narrowed = covered.intersects(exhausted);
             if (narrowed) {
                 cohortIds = Cohorts.subtract(covered, exhausted);
-                if (cohortIds.isEmpty() || !hasThirdLevel) {
+                if (cohortIds.isEmpty()) {
                     return Optional.empty();
                 }
             }
@@ -91,16 +90,10 @@ public final class OrderBuilder {
         } else {
             return Optional.empty();
         }
-        if (hasThirdLevel) {
-            order.setGeneration(state.getStamp().getGeneration())
-                    .setRequest(needsRequest ? request.build().toByteString() : ByteString.EMPTY);
-        }
-        if (FeatureLevels.hasFourthLevel(state.getSettings())) {
-            order.setIssueEpochMillis(command.getOrigin().getOrderEpochMillis());
-        }
-        if (FeatureLevels.hasFifthLevel(state.getSettings())) {
-            order.setIssueIndex(state.getStamp().getIndex());
-        }
+        order.setGeneration(state.getStamp().getGeneration())
+                .setRequest(needsRequest ? request.build().toByteString() : ByteString.EMPTY)
+                .setIssueEpochMillis(command.getOrigin().getOrderEpochMillis())
+                .setIssueIndex(state.getStamp().getIndex());
         return Optional.of(order.setOrderId(RevertOrders.computeId(order))
                 .setCommand(resolved.build().toByteString()));
     }

@@ -3,6 +3,7 @@ package dev.koru.controller.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.api.ApiException;
+import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.CommandOrBuilder;
 import dev.koru.controller.proto.ControllerState;
@@ -10,7 +11,6 @@ import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.Origin;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.RolloutRecord;
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.StableIds;
 import dev.koru.protocol.wire.RevertOrder;
 import java.util.BitSet;
@@ -56,7 +56,7 @@ public final class OrderControl {
                                 state.getModels(index).getManifest().getDigest().equals(order.getDigest()));
     }
 
-    /** An order from below feature level 3 has no generation, and counts as one of the first. */
+    /** An order without a generation counts as one of the first. */
     static boolean predatesRestore(ControllerStateOrBuilder state, RevertOrder order) {
         return Math.max(1, order.getGeneration()) < state.getStamp().getGeneration();
     }
@@ -65,7 +65,7 @@ public final class OrderControl {
     static boolean isReturnedOrder(ControllerState state, Command command) {
         RevertOrder order = command.getRevertOrder();
         return command.hasRevertOrder()
-                && (order.getGeneration() != 0 || FeatureLevels.hasThirdLevel(state.getSettings()))
+                && (order.getGeneration() != 0 || ControllerFeature.ORDER_GENERATIONS.isSupportedBy(state))
                 && predatesRestore(state, order);
     }
 
@@ -81,7 +81,7 @@ public final class OrderControl {
 
     /** Controllers without a majority can accept different reverts under one idempotency key, and robots have obeyed each. */
     static Command removeConflictingKey(ControllerState state, Command command) {
-        if (!command.hasRevertOrder() || !FeatureLevels.hasFourthLevel(state.getSettings())) {
+        if (!command.hasRevertOrder() || !ControllerFeature.CONFLICTING_ORDER_KEYS.isSupportedBy(state)) {
             return command;
         }
         try {
@@ -124,10 +124,10 @@ public final class OrderControl {
         IntPredicate isListed =
                 cohortId -> (order.getStableCohortIdsCount() == 0 || listed.get(cohortId)) && !retried.get(cohortId);
         revokeUnassignedModel(state, order.getDigest(), isListed.and(cohortId -> !earlierHolders.get(cohortId)));
-        if (transaction.hasFourthLevel() && predatesRestore(state, order)) {
+        if (transaction.supports(ControllerFeature.LATE_ROLLBACKS) && predatesRestore(state, order)) {
             LateRollbacks.applyOrder(transaction, order.getDigest(), isListed);
         }
-        if (transaction.hasSixthLevel()
+        if (transaction.supports(ControllerFeature.INHERITED_RETURNED_ROLLBACKS)
                 && predatesRestore(state, order)
                 && order.getRolloutId() != 0
                 && order.getStableCohortIdsCount() == 0

@@ -1,5 +1,6 @@
 package dev.koru.controller.state;
 
+import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
@@ -44,7 +45,7 @@ public final class PartitionRecoveries {
         }
         state.putPartitionGenerations(recovery.getPartitionId(), recovery.getGeneration())
                 .setPartitionRecoveryStamp(state.getStamp());
-        if (transaction.hasThirdLevel()) {
+        if (transaction.supports(ControllerFeature.PARTITION_GENERATIONS)) {
             Topology.Builder topology = state.getTopology().toBuilder();
             Topology.Partition.Builder partition = topology.getPartitionsBuilder(recovery.getPartitionId());
             // A restore keeps the present topology, which may name a later recovery than the backup knows.
@@ -52,12 +53,12 @@ public final class PartitionRecoveries {
             state.setTopology(topology);
         }
         FleetTable table = state.getInventory().getTable();
-        // Level 2 compares the clocks of two machines. A start needs an answer from every partition, so a recovery
+        // A start needs an answer from every partition, so a recovery
         // that is unknown by then precedes it by no more than one update.
         RollbackControl.rollBackMatches(
                 transaction,
                 rollout -> Rollouts.isActive(rollout)
-                        && (transaction.hasThirdLevel()
+                        && (transaction.supports(ControllerFeature.PARTITION_GENERATIONS)
                                 || TimeUnit.MILLISECONDS.toSeconds(rollout.getStartEpochMillis())
                                         <= recovery.getGeneration())
                         && Rollouts.getMemberCohorts(rollout).stream()

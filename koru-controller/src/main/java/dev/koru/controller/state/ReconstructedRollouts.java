@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 
 /**
  * Watches a lost promotion whose rollout no log has. The baseline that declares it saves a promoted rollout, which the leader
- * then plans. Needs feature level 6.
+ * then plans.
  */
 final class ReconstructedRollouts {
     /** A log rule must not depend on the API's defaults, which can change. */

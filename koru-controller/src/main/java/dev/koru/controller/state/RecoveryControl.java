@@ -1,6 +1,7 @@
 package dev.koru.controller.state;
 
 import dev.koru.cluster.RecoveredRevocations;
+import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.AccessState;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
@@ -9,7 +10,6 @@ import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.RolloutRecordOrBuilder;
 import dev.koru.controller.proto.SigningKeyRecord;
 import dev.koru.controller.proto.TokenRecord;
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.FleetTable;
@@ -52,9 +52,6 @@ public final class RecoveryControl {
                 .formatted(stamp.getIndex(), stamp.getGeneration());
         return Optional.of(superseded)
                 .filter(view -> isRecoverable(state, view))
-                .map(view -> FeatureLevels.hasSixthLevel(state.getSettings())
-                        ? view
-                        : view.toBuilder().clearRollouts().build())
                 .map(view -> Commands.createCommand(Commands.SYSTEM_ACTOR)
                         .setOperation(Commands.createOperation(
                                 "cluster.recover_revocations",
@@ -69,7 +66,7 @@ public final class RecoveryControl {
     /** Records that {@code state} has the revocations of an earlier generation through {@code stamp}. */
     static void recordRecoveredStamp(ControllerState.Builder state, Stamp stamp) {
         state.setRevocations(
-                FeatureLevels.hasThirdLevel(state.getSettings())
+                ControllerFeature.RECOVERED_STAMPS.isSupportedBy(state)
                         ? RecoveredRevocations.addStamp(state.getRevocations(), stamp)
                         : state.getRevocations().toBuilder()
                                 .setRecoveredStamp(stamp)
@@ -98,10 +95,10 @@ public final class RecoveryControl {
             }
         }
         recoverRollbacks(transaction, superseded);
-        if (transaction.hasSixthLevel()) {
+        if (transaction.supports(ControllerFeature.RECONSTRUCTED_ROLLOUTS)) {
             ReturnedRollouts.recordView(state, superseded);
         }
-        if (transaction.hasFourthLevel()) {
+        if (transaction.supports(ControllerFeature.RECOVERED_ORDER_IDS)) {
             Set<Long> orderIds = new TreeSet<>(lost.getSettledOrderIdsList());
             orderIds.addAll(state.getRecoveredOrderIdsList());
             state.getRevocations().getSettledOrderIdsList().forEach(orderIds::remove);
@@ -109,7 +106,7 @@ public final class RecoveryControl {
         }
     }
 
-    /** From level 3, the name of a token or key that the state lacks is kept, because a later restore can bring it back. */
+    /** The name of a token or key that the state lacks is kept, because a later restore can bring it back. */
     private static void recoverCredentials(Transaction transaction, Revocations lost) {
         ControllerState.Builder state = transaction.getState();
         lost.getRobotNamesList().forEach(name -> AccessControl.revokeRobot(transaction, name));
@@ -127,7 +124,7 @@ public final class RecoveryControl {
             }
         }
         state.setAccess(access);
-        if (transaction.hasThirdLevel()) {
+        if (transaction.supports(ControllerFeature.RECOVERED_NAMES)) {
             Revocations kept = state.getRevocations();
             kept.getTokenNamesList().forEach(tokenNames::remove);
             kept.getSigningKeyNamesList().forEach(keyNames::remove);
@@ -143,7 +140,7 @@ public final class RecoveryControl {
         int[] earlierIds = IntStream.range(0, table.getCohortsCount())
                 .map(cohortId -> earlierIdsByName.getOrDefault(Cohorts.getNames(table, cohortId), -1))
                 .toArray();
-        Set<Long> laterRolloutIds = transaction.hasFifthLevel()
+        Set<Long> laterRolloutIds = transaction.supports(ControllerFeature.REPORTED_PROMOTIONS)
                 ? LateRollbacks.findLaterRolloutIds(transaction, superseded.getStamp())
                 : Set.of();
         assignments.getStatesList().stream()
@@ -158,14 +155,14 @@ public final class RecoveryControl {
                                         .contains(digest)
                                 && !hasPromotion(
                                         Lineages.getLineage(state.getLineages(), cohortId), digest, laterRolloutIds)
-                                && !(transaction.hasSixthLevel()
+                                && !(transaction.supports(ControllerFeature.LOST_RETRY_PROMOTIONS)
                                         && (ReportedPromotions.hasPromotion(state, cohortId, digest, laterRolloutIds)
                                                 || LostPromotions.hasPromotion(
                                                         state, cohortId, digest, laterRolloutIds)))));
-        if (transaction.hasFourthLevel()) {
+        if (transaction.supports(ControllerFeature.LATE_ROLLBACKS)) {
             LateRollbacks.applyView(transaction, superseded.getStamp(), assignments, earlierIds);
         }
-        if (transaction.hasFifthLevel()) {
+        if (transaction.supports(ControllerFeature.REPORTED_PROMOTIONS)) {
             ReportedPromotions.recordView(state, superseded, earlierIds);
         }
     }
@@ -181,7 +178,7 @@ public final class RecoveryControl {
     private static void recoverRollback(Transaction transaction, String digest, IntPredicate cohortFilter) {
         ControllerState.Builder state = transaction.getState();
         OrderControl.revokeUnassignedModel(state, digest, cohortFilter);
-        if (transaction.hasThirdLevel()) {
+        if (transaction.supports(ControllerFeature.RECOVERED_PROMOTION_ROLLBACKS)) {
             Set<Long> interruptedIds = Set.copyOf(state.getInterruptedRolloutIdsList());
             Lineages.changeCohorts(
                     state,
@@ -191,7 +188,7 @@ public final class RecoveryControl {
                                             .filter(promotion ->
                                                     promotion.getDigest().equals(digest))
                                             .allMatch(promotion -> interruptedIds.contains(promotion.getRolloutId())
-                                                    || (transaction.hasFourthLevel()
+                                                    || (transaction.supports(ControllerFeature.LATE_ROLLBACKS)
                                                             && isLateBaseline(lineage, promotion)))
                             ? Lineages.revokeModel(lineage, digest)
                             : lineage);
@@ -209,14 +206,14 @@ public final class RecoveryControl {
         if (!state.getRevocations().getRecalledDigestsList().contains(digest)) {
             state.setRevocations(state.getRevocations().toBuilder().addRecalledDigests(digest));
         }
-        if (FeatureLevels.hasSixthLevel(state.getSettings())) {
+        if (ControllerFeature.UNREGISTERED_RECALLS.isSupportedBy(state)) {
             Lineages.changeAllCohorts(state, lineage -> Lineages.revokeModel(lineage, digest));
         }
     }
 
-    /** Lists the models that every cohort revokes. From feature level 6, that includes those which a restore has unregistered. */
+    /** Lists the models that every cohort revokes. That includes those which a restore has unregistered. */
     static List<String> listRecalledDigests(ControllerStateOrBuilder state) {
-        List<String> unregistered = FeatureLevels.hasSixthLevel(state.getSettings())
+        List<String> unregistered = ControllerFeature.UNREGISTERED_RECALLS.isSupportedBy(state)
                 ? state.getRevocations().getRecalledDigestsList()
                 : List.of();
         return Stream.concat(Models.listRecalledDigests(state).stream(), unregistered.stream())
@@ -243,7 +240,7 @@ public final class RecoveryControl {
     private static boolean isRecoverable(ControllerState state, ViewUpdate superseded) {
         Stamp stamp = superseded.getStamp();
         return stamp.getGeneration() < state.getStamp().getGeneration()
-                && (FeatureLevels.hasThirdLevel(state.getSettings())
+                && (ControllerFeature.RECOVERED_STAMPS.isSupportedBy(state)
                         ? !RecoveredRevocations.containsView(describeRevocations(state), superseded)
                         : Stamps.isOlder(state.getRevocations().getRecoveredStamp(), stamp));
     }

@@ -1,12 +1,12 @@
 package dev.koru.controller.state;
 
 import dev.koru.api.ApiException;
+import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.RolloutRecord;
-import dev.koru.protocol.FeatureLevels;
 import java.util.BitSet;
 import java.util.List;
 
@@ -15,13 +15,13 @@ public final class RejectedOrders {
     private RejectedOrders() {}
 
     /**
-     * Returns the state after {@code rejection} of {@code command}. From feature level 5 a rejected order pages, and a recall
+     * Returns the state after {@code rejection} of {@code command}. A rejected order pages, and a recall
      * that only lacks its confirmation still takes the model off the cohorts that need none.
      */
     public static ControllerState applyRejection(ControllerState state, Command command, ApiException rejection) {
         String digest = command.getRevertOrder().getDigest();
         if (!command.hasRevertOrder()
-                || !FeatureLevels.hasFifthLevel(state.getSettings())
+                || !ControllerFeature.REJECTED_ORDER_PAGES.isSupportedBy(state)
                 || Models.findIndex(state, digest).isEmpty()) {
             return state;
         }

@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 
 /**
  * The promotions that a restore has lost and that robots or gateways have reported, at most one per cohort. They assign no model. They
- * only keep an earlier order from undoing the retry that followed it. Needs feature level 5.
+ * only keep an earlier order from undoing the retry that followed it.
  */
 public final class ReportedPromotions {
     private ReportedPromotions() {}

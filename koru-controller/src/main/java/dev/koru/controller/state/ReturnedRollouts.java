@@ -2,10 +2,10 @@ package dev.koru.controller.state;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.api.ApiException;
+import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.RolloutSummary;
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.MonitoredRollouts;
@@ -14,13 +14,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The summaries of monitored rollouts that views carry across a restore. Only feature level 6 has them. */
+/** The summaries of monitored rollouts that views carry across a restore. */
 public final class ReturnedRollouts {
     private ReturnedRollouts() {}
 
     /** Returns the entry of {@code rollout} in a view, with its id and summary. */
     public static MonitoredRollout.Builder summarizeRollout(ControllerState state, RolloutRecord rollout) {
-        return FeatureLevels.hasSixthLevel(state.getSettings())
+        return ControllerFeature.RECONSTRUCTED_ROLLOUTS.isSupportedBy(state)
                 ? createEntry(RolloutSummary.newBuilder()
                         .setId(rollout.getId())
                         .setDigest(rollout.getModel().getDigest())

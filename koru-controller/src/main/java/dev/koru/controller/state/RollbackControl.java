@@ -1,13 +1,13 @@
 package dev.koru.controller.state;
 
 import dev.koru.api.ApiException;
+import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.RolloutRecordOrBuilder;
-import dev.koru.protocol.FeatureLevels;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -71,7 +71,8 @@ final class RollbackControl {
     static BitSet findSelectableCohorts(ControllerState state, RolloutRecord rollout) {
         BitSet cohortIds = Cohorts.unite(Rollouts.getTargetCohorts(rollout), findReceivingCohorts(state, rollout));
         rollout.getRolledBackCohortIdsList().forEach(cohortIds::set);
-        if (rollout.getState() == RolloutRecord.State.ROLLED_BACK && FeatureLevels.hasThirdLevel(state.getSettings())) {
+        if (rollout.getState() == RolloutRecord.State.ROLLED_BACK
+                && ControllerFeature.WITHDRAWN_COHORTS.isSupportedBy(state)) {
             Withdrawal.listWithdrawals(state, rollout).forEach(withdrawal -> cohortIds.or(withdrawal.cohortIds()));
         }
         return cohortIds;
@@ -156,7 +157,9 @@ final class RollbackControl {
                     .withReason(Fallbacks.describeDependentCohorts(state, rollout, omitted))
                     .saveDecision(index, rollout, DecisionRecord.Kind.PAGE, omitted);
         }
-        BitSet lifted = transaction.hasFourthLevel() ? Fallbacks.findLiftedCohorts(transaction) : new BitSet();
+        BitSet lifted = transaction.supports(ControllerFeature.LIFTED_REVOCATION_PAGES)
+                ? Fallbacks.findLiftedCohorts(transaction)
+                : new BitSet();
         if (!lifted.isEmpty()) {
             transaction
                     .withReason(Cohorts.describeSet(state.getInventory(), lifted)

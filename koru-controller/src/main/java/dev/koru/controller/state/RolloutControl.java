@@ -1,6 +1,7 @@
 package dev.koru.controller.state;
 
 import dev.koru.api.ApiException;
+import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.ChangeRollout;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
@@ -36,10 +37,10 @@ final class RolloutControl {
             GateStepControl.saveRecords(rollout, command.getFirstStep());
             addToStage(rollout, command.getFirstStep().getAdvance().getAddedCohortIdsList());
         }
-        if (transaction.hasFifthLevel()) {
+        if (transaction.supports(ControllerFeature.LOST_ROLLOUT_RETRIES)) {
             LostPromotions.removeLostRollouts(state, command.getRollout());
         }
-        if (transaction.hasSixthLevel()) {
+        if (transaction.supports(ControllerFeature.RECONSTRUCTED_ROLLOUTS)) {
             rollout.setStartGeneration(state.getStamp().getGeneration());
             LostCohorts.removeDeferredRollback(state, rollout.getModel().getDigest());
         }
@@ -77,13 +78,13 @@ final class RolloutControl {
                 transaction.getState().setRollouts(index, rollout.setGateCheckpoint(command.getGateCheckpoint()));
             case CHANGE_NOT_SET -> throw ApiException.invalid("the command has no change");
         }
-        if (!transaction.hasFirstLevel()) {
+        if (transaction.supports(ControllerFeature.ROLLOUT_RECONCILIATION)) {
             RolloutReconciler.reconcileRollouts(transaction);
         }
     }
 
     private static void advanceStage(Transaction transaction, int index, RolloutRecord.Builder rollout) {
-        if (!transaction.hasFirstLevel()) {
+        if (transaction.supports(ControllerFeature.APPROVAL_BEFORE_ADVANCE)) {
             Rollouts.checkApproval(rollout);
         }
         int nextIndex = rollout.getStageIndex() + 1;

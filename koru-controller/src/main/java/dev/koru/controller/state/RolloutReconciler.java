@@ -1,5 +1,6 @@
 package dev.koru.controller.state;
 
+import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.Lineage;
@@ -75,9 +76,11 @@ final class RolloutReconciler {
                 != transaction.getPreviousState().getStamp().getGeneration();
         Lineages.changeAllCohorts(resumed, lineage -> {
             Lineage lastKnown = ClearedHistories.getLastKnownLineage(lineage);
-            return transaction.hasFifthLevel() ? ClearedHistories.keepLastFallback(lineage, lastKnown) : lastKnown;
+            return transaction.supports(ControllerFeature.RESUMED_HISTORIES)
+                    ? ClearedHistories.keepLastFallback(lineage, lastKnown)
+                    : lastKnown;
         });
-        return (isRestore || transaction.hasThirdLevel())
+        return (isRestore || transaction.supports(ControllerFeature.RESUMABLE_ROLLOUTS))
                 && !Rollouts.getRevertibleCohorts(resumed, rollout).isEmpty();
     }
 

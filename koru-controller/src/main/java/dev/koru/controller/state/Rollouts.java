@@ -2,12 +2,12 @@ package dev.koru.controller.state;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
+import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.LineageTable;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.RolloutRecordOrBuilder;
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
@@ -151,7 +151,7 @@ public final class Rollouts {
         state.getRolloutsList().stream()
                 .filter(other -> isActive(other) && hasAnyTarget(other, cohortIds))
                 .forEach(active -> cohortIds.andNot(
-                        FeatureLevels.hasSixthLevel(state.getSettings())
+                        ControllerFeature.WATCHED_OLD_ARMS.isSupportedBy(state)
                                 ? getCandidateCohorts(active)
                                 : Cohorts.unite(getCanaryCohorts(active), getCohortsWithArms(active))));
         return cohortIds;
@@ -210,7 +210,7 @@ public final class Rollouts {
                 + rollout.getState().name().toLowerCase(Locale.ROOT).replace('_', ' ');
     }
 
-    static boolean hasModel(RolloutRecord rollout, String digest) {
+    public static boolean hasModel(RolloutRecord rollout, String digest) {
         return rollout.getModel().getDigest().equals(digest);
     }
 

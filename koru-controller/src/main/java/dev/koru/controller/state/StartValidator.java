@@ -1,10 +1,10 @@
 package dev.koru.controller.state;
 
 import dev.koru.api.ApiException;
+import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.RolloutRecord;
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.ModelManifest;
 import java.util.BitSet;
 import java.util.Optional;
@@ -47,7 +47,7 @@ public final class StartValidator {
                             .formatted(model.getName(), rejecting.get().getName()));
         }
         if (!retry
-                && FeatureLevels.hasFifthLevel(state.getSettings())
+                && ControllerFeature.LOST_ROLLOUT_RETRIES.isSupportedBy(state)
                 && findRevokingCohorts(state, digest).intersects(targets)) {
             throw ApiException.conflict(
                     "model '%s' was rolled back in a rollout that the cluster lacks, as after a restore; to try it again, run: koru rollout retry %1$s --name NAME --spec FILE"
@@ -86,7 +86,7 @@ public final class StartValidator {
                         .filter(rollout ->
                                 Rollouts.hasModel(rollout, digest) && mayHaveRevoked(state, rollout, revokedTargets))
                         .reduce((earlier, later) -> later))
-                .or(() -> FeatureLevels.hasThirdLevel(state.getSettings())
+                .or(() -> ControllerFeature.WITHDRAWN_COHORTS.isSupportedBy(state)
                         ? findWithdrawingRollout(state, digest, targets)
                         : Optional.empty());
     }
@@ -119,9 +119,8 @@ public final class StartValidator {
         return Optional.empty();
     }
 
-    /** Level 1 overlooked the cohorts that had inherited a promotion or a revocation. */
     private static boolean mayHaveRevoked(ControllerStateOrBuilder state, RolloutRecord rollout, BitSet cohortIds) {
-        return FeatureLevels.getCommittedLevel(state.getSettings()) == FeatureLevels.FIRST
+        return !ControllerFeature.INHERITED_REVOCATIONS.isSupportedBy(state)
                 ? Rollouts.getTargetCohorts(rollout).intersects(cohortIds)
                 : !cohortIds.isEmpty()
                         && (rollout.getState() == RolloutRecord.State.ROLLED_BACK

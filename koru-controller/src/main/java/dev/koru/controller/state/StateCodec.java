@@ -61,7 +61,7 @@ public final class StateCodec {
             if ((int) checksum.getValue() != input.readInt()) {
                 throw new IOException("the controller state is corrupt: its checksum does not match");
             }
-            Upgrades.checkReadable(state, featureLevel);
+            ReadableData.checkMessage(state, featureLevel);
             return state;
         } catch (EOFException | InvalidProtocolBufferException e) {
             throw new IOException("the controller state is truncated or corrupt", e);

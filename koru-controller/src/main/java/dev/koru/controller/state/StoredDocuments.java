@@ -5,6 +5,7 @@ import com.google.protobuf.Message;
 import dev.koru.api.json.Json;
 import dev.koru.api.rollout.RolloutPlan;
 import dev.koru.api.rollout.RolloutSpec;
+import dev.koru.controller.migration.Upgrades;
 import dev.koru.controller.proto.RolloutRecord;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;

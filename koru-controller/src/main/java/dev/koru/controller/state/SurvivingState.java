@@ -1,5 +1,6 @@
 package dev.koru.controller.state;
 
+import dev.koru.controller.migration.Upgrades;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.protocol.FeatureLevels;

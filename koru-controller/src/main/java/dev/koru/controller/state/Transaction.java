@@ -1,18 +1,18 @@
 package dev.koru.controller.state;
 
 import dev.koru.api.ApiException;
+import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.Origin;
 import dev.koru.controller.proto.RolloutRecord;
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.Evidence;
 import java.util.BitSet;
 import java.util.List;
 
 /** The changes of one command. They are discarded if the command is rejected with an {@link ApiException}. */
-final class Transaction {
+public final class Transaction {
     private final ControllerState previousState;
     private final ControllerState.Builder state;
     private final Command command;
@@ -47,30 +47,12 @@ final class Transaction {
     }
 
     /** Returns the state before the command. */
-    ControllerState getPreviousState() {
+    public ControllerState getPreviousState() {
         return previousState;
     }
 
-    /** Returns whether the command is an entry that the first release wrote. */
-    boolean hasFirstLevel() {
-        return command.getFeatureLevel() == FeatureLevels.FIRST;
-    }
-
-    /** Returns whether the rules of level 3 apply. The committed level decides, because commands carry level 2. */
-    boolean hasThirdLevel() {
-        return FeatureLevels.hasThirdLevel(state.getSettings());
-    }
-
-    boolean hasFourthLevel() {
-        return FeatureLevels.hasFourthLevel(state.getSettings());
-    }
-
-    boolean hasFifthLevel() {
-        return FeatureLevels.hasFifthLevel(state.getSettings());
-    }
-
-    boolean hasSixthLevel() {
-        return FeatureLevels.hasSixthLevel(state.getSettings());
+    boolean supports(ControllerFeature feature) {
+        return feature.isSupportedBy(state);
     }
 
     /** Returns whether the command saves a revert order, which its issuer has validated. */
@@ -85,7 +67,7 @@ final class Transaction {
         }
     }
 
-    ControllerState.Builder getState() {
+    public ControllerState.Builder getState() {
         return state;
     }
 
@@ -94,7 +76,8 @@ final class Transaction {
     }
 
     /** Stores {@code rollout} at {@code rolloutIndex} with its next revision, and records the decision. */
-    void saveDecision(int rolloutIndex, RolloutRecord.Builder rollout, DecisionRecord.Kind kind, BitSet cohortIds) {
+    public void saveDecision(
+            int rolloutIndex, RolloutRecord.Builder rollout, DecisionRecord.Kind kind, BitSet cohortIds) {
         rollout.setRevision(rollout.getRevision() + 1).setLastDecisionStamp(state.getStamp());
         RolloutRecord saved = state.getRollouts(rolloutIndex);
         BitSet canaries = Rollouts.getCanaryCohorts(rollout);

@@ -2,6 +2,7 @@ package dev.koru.controller.state;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
+import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.WebhookRecord;
 import java.util.OptionalInt;
@@ -45,7 +46,7 @@ public final class WebhookControl {
         WebhookRecord webhook = state.getWebhooks(index);
         WebhookRecord.Builder updated = webhook.toBuilder()
                 .setDeliveredSequence(Math.max(getCursor(webhook, false), cursor.getDeliveredSequence()));
-        if (!transaction.hasFirstLevel()) {
+        if (transaction.supports(ControllerFeature.URGENT_WEBHOOK_CURSOR)) {
             updated.setDeliveredUrgentSequence(Math.max(getCursor(webhook, true), cursor.getDeliveredUrgentSequence()));
         }
         state.setWebhooks(index, updated);

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * @param leased whether the model could only run under a lease, so that a robot without contact leaves it by itself
  */
 public record Withdrawal(Stamp stamp, BitSet cohortIds, boolean leased) {
-    static final Set<DecisionRecord.Kind> KINDS = Set.of(
+    public static final Set<DecisionRecord.Kind> KINDS = Set.of(
             DecisionRecord.Kind.ROLLBACK,
             DecisionRecord.Kind.COHORT_ROLLBACK,
             DecisionRecord.Kind.SUSPEND,

@@ -9,7 +9,6 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.protocol.wire.DesiredState;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,8 +16,6 @@ import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks the directives after each command of random histories against the decisions that were saved. */
 class DesiredStatesTest {
@@ -43,17 +40,15 @@ class DesiredStatesTest {
         }
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, 0", "4, 1"})
-    void listsTheHistoryBeforeTheFallbacksFromTheFourthLevel(int featureLevel, int expectedCount) {
-        StateFixture fixture = new StateFixture(featureLevel);
+    @Test
+    void listsTheHistoryBeforeTheFallbacks() {
+        StateFixture fixture = new StateFixture();
         for (String model : List.of("second", "third", "fourth")) {
             fixture.registerModel(model, false);
             fixture.promoteModel(model, model);
         }
 
-        assertThat(fixture.getDesiredState(0).getOlderFallbackDigestsList())
-                .isEqualTo(Collections.nCopies(expectedCount, "v1"));
+        assertThat(fixture.getDesiredState(0).getOlderFallbackDigestsList()).containsExactly("v1");
     }
 
     private static long countWithdrawals(ControllerState state, int cohortId) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.ApiException;
 import dev.koru.controller.ClusterBootstrap;
+import dev.koru.controller.migration.Upgrades;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.CommitImport;
 import dev.koru.controller.proto.ControllerState;

@@ -16,7 +16,6 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StoredSelector;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.controller.replica.DecisionStateMachine;
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.StableIds;
 import dev.koru.protocol.wire.RevertOrder;
 import java.io.ByteArrayInputStream;
@@ -285,18 +284,6 @@ class OrderControlTest {
                 .singleElement()
                 .asString()
                 .startsWith("1 robots in 1 cohorts, such as a/r1/pick, keep the model until the rollback is saved");
-    }
-
-    @Test
-    void orderOfTheSecondLevelHasNoLaterFields() {
-        StateFixture earlier = new StateFixture(FeatureLevels.MIN_WRITTEN);
-        earlier.promoteModel("second", "v2");
-
-        RevertOrder.Builder order = OrderBuilder.createOrder(
-                earlier.getState(),
-                createRollback("admin", RollBack.newBuilder().setRollout("second")));
-
-        assertThat(order.build().getAllFields().keySet()).allMatch(field -> field.getNumber() <= 12);
     }
 
     private void createToken(TokenRecord.Builder token) {

@@ -20,7 +20,9 @@ class PartitionRecoveriesTest {
 
         state = Commands.applyCommand(
                 state,
-                PartitionRecoveries.createCommand(state, partitionId, 400).orElseThrow());
+                PartitionRecoveries.createCommand(state, partitionId, 400).orElseThrow().toBuilder()
+                        .setFeatureLevel(featureLevel)
+                        .build());
 
         assertThat(Rollouts.isActive(state.getRollouts(0))).isEqualTo(expectedActive);
         assertThat(state.getTopology().getPartitions(partitionId).getRecoveredGeneration())

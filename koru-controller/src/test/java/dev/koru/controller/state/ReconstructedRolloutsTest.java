@@ -8,7 +8,6 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StoredSelector;
 import dev.koru.controller.proto.StoredSpec;
-import dev.koru.protocol.FeatureLevels;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -118,21 +117,6 @@ class ReconstructedRolloutsTest {
         fixture.setBaseline("v1", 0, 1);
 
         assertThat(fixture.getState().getRolloutsList()).isEmpty();
-    }
-
-    @Test
-    void fifthFeatureLevelAddsNoRolloutAndNoSummary() {
-        StateFixture earlier = new StateFixture(FeatureLevels.FIFTH);
-        earlier.promoteWatchedModel("release", "v2", UnaryOperator.identity());
-        assertThat(earlier.getRollout("release").getStartGeneration()).isZero();
-        assertThat(ReturnedRollouts.summarizeRollout(earlier.getState(), earlier.getRollout("release"))
-                        .getSummary())
-                .isEmpty();
-        earlier.setState(Generations.createRecoveredState(earlier.getState(), Instant.EPOCH));
-
-        earlier.setBaseline("v3", 0, 1);
-
-        assertThat(earlier.getState().getRolloutsCount()).isOne();
     }
 
     /** Restores {@code backup} with only what a view of the present state has. */

@@ -81,7 +81,7 @@ class RecoveryControlTest {
         ViewUpdate firstView = captureView(cluster.getState());
 
         cluster.setState(recoverView(Generations.createRecoveredState(oldBackup, Instant.EPOCH), firstView));
-        cluster.setState(recoverView(Upgrades.raiseLevel(cluster.getState(), FeatureLevels.THIRD), firstView));
+        cluster.setState(recoverView(cluster.getState(), firstView));
 
         assertThat(RecoveryControl.createCommand(cluster.getState(), firstView)).isEmpty();
         assertFails(ErrorCode.CONFLICT, "already used", () -> createCredentials(cluster, "former"));

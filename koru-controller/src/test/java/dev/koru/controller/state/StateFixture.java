@@ -45,8 +45,12 @@ final class StateFixture {
         Topology topology = PartitionPlacement.createTopology(
                 Stream.of("n1", "n2", "n3").map(StateFixture::createNode).toList(), 3);
         state = Generations.createInitialState(
-                ClusterBootstrap.createDefaultSettings("cluster"), topology, "digest", Instant.EPOCH);
-        state = Upgrades.raiseLevel(state, featureLevel);
+                ClusterBootstrap.createDefaultSettings("cluster").toBuilder()
+                        .setFeatureLevel(featureLevel)
+                        .build(),
+                topology,
+                "digest",
+                Instant.EPOCH);
         addSite("a", "pick", "tote", "sort", "pack");
         addSite("b", "pick", "tote", "sort", "pack");
         registerModel("v1", true);
@@ -66,9 +70,13 @@ final class StateFixture {
         state = newState;
     }
 
+    /** The command has the level of the state, which it therefore keeps. */
     void applyCommand(UnaryOperator<Command.Builder> body) {
         state = Commands.applyCommand(
-                state, body.apply(Commands.createCommand("admin")).build());
+                state,
+                body.apply(Commands.createCommand("admin")
+                                .setFeatureLevel(FeatureLevels.getCommittedLevel(state.getSettings())))
+                        .build());
     }
 
     /** Adds a site with one robot for each task. */

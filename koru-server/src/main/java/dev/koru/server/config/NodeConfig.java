@@ -33,7 +33,7 @@ public record NodeConfig(
     /**
      * What the initial nodes need to compute the same first state.
      *
-     * @param featureLevel the level of that state. Releases up to level 5 omit it, and start at the lowest level
+     * @param featureLevel the level of that state. A file without it describes a state of level 2
      */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     public record Bootstrap(

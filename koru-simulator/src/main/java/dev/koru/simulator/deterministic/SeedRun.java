@@ -3,7 +3,6 @@ package dev.koru.simulator.deterministic;
 import com.google.protobuf.TextFormat;
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
-import dev.koru.api.access.AuditQuery;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.report.ReportPage;
 import dev.koru.api.report.ReportQuery;
@@ -217,7 +216,7 @@ public final class SeedRun {
         List<String> failures =
                 new ArrayList<>(HistoryChecker.checkHistory(history, BOUNDS).getExamples());
         if (!faults.includesWallClockJumps()) {
-            Interval window = new Interval(findUpgradeMillis(), endMillis);
+            Interval window = new Interval(0, endMillis);
             robots.forEach(robot -> failures.addAll(ExactTimelines.findMismatches(
                     robot,
                     client.call(api -> api.robots().getTimeline(new TimelineQuery(robot.getRobotName())))
@@ -258,17 +257,6 @@ public final class SeedRun {
                         .filter(decision -> decision.kind() == DecisionKind.PROBE_START)
                         .count(),
                 failures);
-    }
-
-    /** A new cluster begins at feature level 2, whose log rule misdates a timeline if a backlog arrives out of order. */
-    private long findUpgradeMillis() {
-        AuditQuery query = new AuditQuery(0, null, null, null, null, "cluster.upgrade", null, null, false);
-        return client.call(api -> api.access().listAuditEntries(query)).stream()
-                .filter(entry -> !entry.target().equals("feature level 2"))
-                .mapToLong(entry ->
-                        Duration.between(Simulation.START_TIME, entry.savedAt()).toMillis())
-                .min()
-                .orElse(0);
     }
 
     private static void logEvents(RobotHistory robot) {

@@ -1,15 +1,20 @@
-package dev.koru.controller.state;
+package dev.koru.controller.migration;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import dev.koru.api.json.Json;
-import dev.koru.consensus.UnreadableDataException;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StoredPlan;
 import dev.koru.controller.proto.StoredSpec;
+import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.Enrollments;
+import dev.koru.controller.state.Lineages;
+import dev.koru.controller.state.MessageTrees;
+import dev.koru.controller.state.Models;
+import dev.koru.controller.state.Rollouts;
+import dev.koru.controller.state.Withdrawal;
 import dev.koru.protocol.FeatureLevels;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -17,10 +22,9 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
-/** Refuses data of later feature levels, and migrates the state from earlier ones. */
-final class Upgrades {
+/** Migrates the state from earlier feature levels. */
+public final class Upgrades {
     /** Level 1 stored the default, all metrics, as this list. */
     private static final List<String> FIRST_LEVEL_DEFAULT_METRICS =
             List.of("takeover", "stuck", "safety_stop", "pick_failure");
@@ -31,22 +35,8 @@ final class Upgrades {
 
     private Upgrades() {}
 
-    /** Throws {@link UnreadableDataException} if {@code message} has a feature level or a field that this release lacks. */
-    static void checkReadable(Message message, int featureLevel) {
-        if (featureLevel < FeatureLevels.FIRST || featureLevel > FeatureLevels.MAX_SUPPORTED) {
-            throw new UnreadableDataException(
-                    "a %s has feature level %d, but this release supports levels %d to %d; upgrade this node"
-                            .formatted(
-                                    message.getDescriptorForType().getName(),
-                                    featureLevel,
-                                    FeatureLevels.FIRST,
-                                    FeatureLevels.MAX_SUPPORTED));
-        }
-        checkFields(message);
-    }
-
     /** Returns {@code state} with a committed feature level of at least {@code level}. */
-    static ControllerState raiseLevel(ControllerState state, int level) {
+    public static ControllerState raiseLevel(ControllerState state, int level) {
         int committedLevel = FeatureLevels.getCommittedLevel(state.getSettings());
         if (level <= committedLevel) {
             return state;
@@ -69,7 +59,7 @@ final class Upgrades {
                 .build();
     }
 
-    static StoredSpec getSpec(RolloutRecord rollout) {
+    public static StoredSpec getSpec(RolloutRecord rollout) {
         if (rollout.hasSpec()) {
             return rollout.getSpec();
         }
@@ -80,7 +70,7 @@ final class Upgrades {
         return (spec.getMetricsList().equals(FIRST_LEVEL_DEFAULT_METRICS) ? spec.clearMetrics() : spec).build();
     }
 
-    static StoredPlan getPlan(RolloutRecord rollout) {
+    public static StoredPlan getPlan(RolloutRecord rollout) {
         return rollout.hasPlan()
                 ? rollout.getPlan()
                 : mergeJson(rollout.getPlanJson(), StoredPlan.newBuilder()).build();
@@ -137,24 +127,5 @@ final class Upgrades {
                 state,
                 cohortIds::get,
                 lineage -> Lineages.hasModel(lineage, digest) ? lineage : Lineages.revokeModel(lineage, digest)));
-    }
-
-    private static void checkFields(Message message) {
-        Set<Integer> unknownNumbers = message.getUnknownFields().asMap().keySet();
-        if (!unknownNumbers.isEmpty()) {
-            throw new UnreadableDataException(
-                    "a %s has the fields %s, which this release does not know; upgrade this node"
-                            .formatted(message.getDescriptorForType().getName(), unknownNumbers));
-        }
-        for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
-            if (field.getJavaType() != FieldDescriptor.JavaType.MESSAGE) {
-                continue;
-            }
-            if (field.isRepeated()) {
-                ((List<?>) message.getField(field)).forEach(element -> checkFields((Message) element));
-            } else if (message.hasField(field)) {
-                checkFields((Message) message.getField(field));
-            }
-        }
     }
 }

@@ -1,4 +1,4 @@
-package dev.koru.controller.state;
+package dev.koru.controller.migration;
 
 import dev.koru.api.ApiException;
 import dev.koru.controller.proto.Command;
@@ -10,6 +10,13 @@ import dev.koru.controller.proto.LineageTable;
 import dev.koru.controller.proto.ModelRecord;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.InventoryControl;
+import dev.koru.controller.state.Lineages;
+import dev.koru.controller.state.Lists;
+import dev.koru.controller.state.ModelControl;
+import dev.koru.controller.state.Rollouts;
+import dev.koru.controller.state.Transaction;
 import dev.koru.protocol.wire.FleetTable;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -23,13 +30,13 @@ import java.util.function.UnaryOperator;
  * The rules of feature level 1 that later levels replaced. They apply only to entries of that level, so that a replay
  * reaches the state that was acknowledged at the time. Their behaviour must never change.
  */
-final class FirstLevelRules {
+public final class FirstLevelRules {
     private static final int MAX_REVOKED_COUNT = 32;
 
     private FirstLevelRules() {}
 
     /** Returns false, and changes nothing, if the current rules also apply to {@code command} at level 1. */
-    static boolean tryApply(Transaction transaction, Command command) {
+    public static boolean tryApply(Transaction transaction, Command command) {
         ControllerState.Builder state = transaction.getState();
         switch (command.getBodyCase()) {
             case ROLL_BACK -> rollBack(transaction, command.getRollBack());
@@ -50,7 +57,7 @@ final class FirstLevelRules {
     }
 
     /** Level 1 groups cohorts by equal lineages, so no later field may distinguish them. */
-    static void clearLaterFields(ControllerState.Builder state) {
+    public static void clearLaterFields(ControllerState.Builder state) {
         if (state.getLineages().getLineagesList().stream()
                 .anyMatch(lineage -> lineage.getReverted() || lineage.getLiftedRevocationCount() > 0)) {
             Lineages.changeAllCohorts(
