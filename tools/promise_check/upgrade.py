@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
 """Checks the promises across upgrades, while robots report and an operator writes.
 
-For each later release, a cluster of the first release stops all servers during a rollout, to upgrade to that one. It
-then upgrades node by node to this tree, with agents of all three. Two more clusters go from the first release directly
-to this tree: one as documented, and one node by node, against the instructions.
+A cluster of the previous release upgrades node by node to this tree, with agents of both. Clusters of each older
+release take three paths: a full stop during a rollout; a full stop to the previous release, and then node by node; and
+node by node against the instructions, which may stall but must lose nothing.
 
-Usage: upgrade.py LAUNCHER_OF_THE_FIRST_RELEASE LAUNCHER_OF_A_LATER_RELEASE...
+Usage: upgrade.py LAUNCHER_OF_1197fe1 LAUNCHER_OF_7ed38c35 LAUNCHER_OF_THE_PREVIOUS_RELEASE
 """
 
 import signal
@@ -60,6 +60,8 @@ def upgrade_with_full_stop(check: PromiseCheck, launcher: Path) -> None:
     if list_decisions(check)[: len(expected_decisions)] != expected_decisions:
         check.violations.append("P1: the upgrade changed the saved decisions")
     require_model(check, active_digest)
+    upgrade_agents(check.robots[:2], launcher)
+    require_model(check, active_digest)
     check.roll_back_and_wait("active", active_digest)
     require_model(check, promoted_digest)
 
@@ -81,8 +83,8 @@ def check_no_switch(check: PromiseCheck, robots: list[Robot], start_time: float,
 def upgrade_node_by_node(check: PromiseCheck) -> None:
     """The last node to be upgraded is only a gateway, whose level the leader learns from its heartbeats.
 
-    One rollout spans the upgrade, and another is started and rolled back around each node's restart. Each has an agent
-    of every release.
+    One rollout spans the upgrade, and another is started and rolled back around each node's restart. Each has agents
+    of both releases.
     """
     check.run_koru(f"node add gateway --roles gateway --host 127.0.0.1 --base-port {next(reserve_port_blocks())}")
     check.recover_cluster()
@@ -111,7 +113,7 @@ def upgrade_node_by_node(check: PromiseCheck) -> None:
 
 
 def roll_back_in_two_steps(check: PromiseCheck, name: str, digest: str, robots: list[Robot]) -> None:
-    """The first order has a selector, and must be obeyed by an agent of the first release."""
+    """The first order has a selector, and must be obeyed by an agent of the previous release."""
     start_time = get_time()
     check.run_koru(f"rollout rollback {name} --site site-{robots[0].name} --wait")
     require_condition("rollback of one site", lambda: check.count_robots(digest) == len(robots) - 1)
@@ -120,7 +122,7 @@ def roll_back_in_two_steps(check: PromiseCheck, name: str, digest: str, robots: 
     check.roll_back(name, digest)
 
 
-def upgrade_without_full_stop(check: PromiseCheck) -> None:
+def upgrade_beside_refused_nodes(check: PromiseCheck) -> None:
     """The two old nodes save a rollback that the new one lacks. It must survive the rest of the upgrade."""
     promoted_digest = promote_model(check, "promoted-before")
     active_digest = check.start_rollout("active", len(check.robots))
@@ -140,7 +142,34 @@ def upgrade_without_full_stop(check: PromiseCheck) -> None:
 
     if list_decisions(check) != expected_decisions:
         check.violations.append("P1: the upgrade without a full stop changed the saved decisions")
+    upgrade_agents(check.robots, LAUNCHER)
     promote_model(check, "promoted-after")
+    check.check_robots([])
+
+
+def upgrade_beside_halting_nodes(check: PromiseCheck) -> None:
+    """The old nodes halt at the first entry of a new leader."""
+    promoted_digest = promote_model(check, "promoted-before")
+    active_digest = check.start_rollout("active", len(check.robots))
+    expected_decisions = list_decisions(check)
+    check.launcher = LAUNCHER
+    for name in NODE_NAMES:
+        check.restart_node(name)
+        time.sleep(MIXED_RELEASE_SECONDS)
+    check.recover_cluster()
+
+    if list_decisions(check)[: len(expected_decisions)] != expected_decisions:
+        check.violations.append("P1: the upgrade without a full stop changed the saved decisions")
+    upgrade_agents(check.robots, LAUNCHER)
+    require_model(check, active_digest)
+    check.roll_back("active", active_digest)
+    require_model(check, promoted_digest)
+    check.check_robots([])
+
+
+def upgrade_from_previous_release(check: PromiseCheck) -> None:
+    promote_model(check, "promoted-before")
+    upgrade_node_by_node(check)
     check.check_robots([])
 
 
@@ -156,7 +185,15 @@ def upgrade_directly(check: PromiseCheck) -> None:
 
 
 if __name__ == "__main__":
-    first_launcher, *later_launchers = (Path(argument).resolve() for argument in sys.argv[1:])
-    scripts = [partial(upgrade_twice, intermediate_launcher=launcher) for launcher in later_launchers]
-    scripts += [upgrade_directly, upgrade_without_full_stop]
-    sys.exit(max(run_check(first_launcher, script) for script in scripts))
+    first_launcher, second_launcher, previous_launcher = (Path(argument).resolve() for argument in sys.argv[1:])
+    upgrade_through_previous_release = partial(upgrade_twice, intermediate_launcher=previous_launcher)
+    runs = [
+        (previous_launcher, upgrade_from_previous_release),
+        (second_launcher, upgrade_directly),
+        (second_launcher, upgrade_through_previous_release),
+        (second_launcher, upgrade_beside_halting_nodes),
+        (first_launcher, upgrade_directly),
+        (first_launcher, upgrade_through_previous_release),
+        (first_launcher, upgrade_beside_refused_nodes),
+    ]
+    sys.exit(max(run_check(launcher, script) for launcher, script in runs))
