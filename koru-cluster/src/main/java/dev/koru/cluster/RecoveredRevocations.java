@@ -35,7 +35,7 @@ public final class RecoveredRevocations {
         return streamStamps(current).anyMatch(recovered -> Stamps.isOlder(stamp, recovered));
     }
 
-    /** Records {@code stamp}, and keeps the stamps of the other generations. It needs feature level 3. */
+    /** Records {@code stamp}, and keeps the stamps of the other generations. */
     public static Revocations addStamp(Revocations current, Stamp stamp) {
         List<Stamp> others = streamStamps(current)
                 .filter(recovered ->

@@ -67,7 +67,7 @@ public final class RevertOrders {
         return createSuspension(clusterId, digest, rolloutId, reason, 1);
     }
 
-    /** Returns the unsigned order that suspends a rollout. Only its id has {@code generation}, a field that level 2 lacks. */
+    /** Returns the unsigned order that suspends a rollout. Only its id has {@code generation}. */
     public static RevertOrder.Builder createSuspension(
             String clusterId, String digest, long rolloutId, String reason, long generation) {
         RevertOrder.Builder order = RevertOrder.newBuilder()

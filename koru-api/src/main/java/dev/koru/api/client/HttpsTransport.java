@@ -138,7 +138,7 @@ public final class HttpsTransport {
     /**
      * Returns whether {@code request} may still get a response. Behind a load balancer any node can answer, so for a slow
      * request that the leader serves, the probe asks whether that request is running. Any error status counts as true, because
-     * the node may be overloaded, lack a majority, or run an earlier release.
+     * the node may be overloaded or lack a majority.
      */
     private boolean probeCall(Destination destination, ApiRequest<?> request, Duration timeout) {
         Endpoint.Kind kind = request.endpoint().kind();
