@@ -342,7 +342,9 @@ final class ReportApplier {
     /** The rules up to feature level 6. */
     private void rewriteTimeline(RobotState robot, OpenReportPeriod period, long firstMillis, long lastMillis) {
         if (!state.supports(PartitionFeature.TIMELINE_RUNS)) {
-            robot.setTimeline(robot.getTimeline().withChanges(changes -> ChangeListTimelines.addLateReport(changes, period.firstSeconds(), period.modelId())));
+            robot.setTimeline(robot.getTimeline()
+                    .withChanges(changes ->
+                            ChangeListTimelines.addLateReport(changes, period.firstSeconds(), period.modelId())));
             return;
         }
         robot.editTimeline(runs -> runs.addReports(
@@ -351,7 +353,8 @@ final class ReportApplier {
                 period.modelId(),
                 robot.findCohortIdAt(state.toEpochMillis(firstMillis)),
                 state.supports(PartitionFeature.ORDERED_TIMELINE_EVIDENCE)));
-        if (state.supports(PartitionFeature.RESTORED_RUNNING_MODEL) && robot.isRunning(period.bootId(), period.modelId())) {
+        if (state.supports(PartitionFeature.RESTORED_RUNNING_MODEL)
+                && robot.isRunning(period.bootId(), period.modelId())) {
             robot.editTimeline(runs -> runs.restoreRunningModel(
                     period.lastSeconds(), period.modelId(), robot.findCohortIdAt(state.toEpochMillis(lastMillis))));
         }

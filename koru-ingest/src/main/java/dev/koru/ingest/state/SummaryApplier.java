@@ -214,10 +214,14 @@ final class SummaryApplier {
         if (isLatestFrame) {
             robot.setCurrentBoot(boot, state.clockMillis);
         }
-        if (!state.supports(PartitionFeature.TIMELINE_RUNS) && isLatestFrame && change.hasStatus() && boot.status != null) {
+        if (!state.supports(PartitionFeature.TIMELINE_RUNS)
+                && isLatestFrame
+                && change.hasStatus()
+                && boot.status != null) {
             RobotStatusPage.ModelChange status = ModelTimeline.createChange(
                     state.toEpochSeconds(getArrivalMillis(row)), boot.status.getRunningModelId(), robot.cohortId);
-            robot.setTimeline(robot.getTimeline().withChanges(changes -> ChangeListTimelines.addStatus(changes, status)));
+            robot.setTimeline(
+                    robot.getTimeline().withChanges(changes -> ChangeListTimelines.addStatus(changes, status)));
         }
         return boot;
     }
