@@ -46,7 +46,7 @@ function renderCluster(cluster) {
     cluster.majority_available ? `Leader ${cluster.leader}, epoch ${cluster.stamp.epoch}` : "No majority",
   );
   const nodes = cluster.nodes.map(({ node, reachable, controller_state, connected_robot_count }) => [
-    node.name,
+    node.region ? `${node.name} (${node.region})` : node.name,
     reachable === false
       ? createElement("strong", "bad", "unreachable")
       : (controller_state ?? (node.roles ?? []).join(", ")),

@@ -42,6 +42,7 @@ import dev.koru.controller.service.LeadershipTransfer;
 import dev.koru.controller.service.LocalObservation;
 import dev.koru.controller.service.NodeService;
 import dev.koru.controller.service.ObservedGeneration;
+import dev.koru.controller.service.ReplicaReplacer;
 import dev.koru.controller.state.Generations;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.controller.state.SurvivingState;
@@ -171,6 +172,7 @@ public final class Controller {
         gateRunner.start();
         new FreezeDriver(environment, replica).start();
         FeatureLevelRaiser.start(replica, service, nodes);
+        ReplicaReplacer.start(replica, service, partitions);
         LeadershipTransfer.start(replica, tracker, nodes);
         ObservedGeneration.start(environment, replica, service);
         new LeaderAnnouncer(context, replica, service, nodes).start();

@@ -64,9 +64,9 @@ class ApiServerTest {
     void listsAndRemovesASavedSiteCacheWithAMalformedHost() {
         node.setAnswer(
                 "ClusterApi.changeSettings",
-                arguments ->
-                        new Settings(null, null, null, null, List.of(SiteCacheAddress.of("other", ":1", 7400)), null));
-        Settings removal = new Settings(null, null, null, null, List.of(new SiteCacheAddress("cache", "")), null);
+                arguments -> new Settings(
+                        null, null, null, null, List.of(SiteCacheAddress.of("other", ":1", 7400)), null, null));
+        Settings removal = new Settings(null, null, null, null, List.of(new SiteCacheAddress("cache", "")), null, null);
 
         assertThat(StubNode.connect("admin", node.getUrl())
                         .call(ClusterEndpoints.CHANGE_SETTINGS, removal)

@@ -8,6 +8,7 @@ import dev.koru.api.client.KoruClient;
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.json.Yaml;
+import dev.koru.controller.state.Regions;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.runtime.LocalDisk;
 import dev.koru.security.CertificateIssuer;
@@ -23,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -55,6 +57,7 @@ public record ClusterDirectory(Path root) {
     /** Creates the credentials and formats every node. See {@link ClusterCreation} for a directory with content. */
     public static ClusterDirectory create(Path root, ClusterSpec spec, List<String> certificateNames)
             throws IOException {
+        Regions.checkComplete(spec.toTopology().getNodesList());
         Description description = new Description(UUID.randomUUID().toString(), spec, certificateNames);
         String adminToken = TokenSecrets.generateSecret();
         NodeConfig.Bootstrap bootstrap = new NodeConfig.Bootstrap(
@@ -166,6 +169,17 @@ public record ClusterDirectory(Path root) {
         ClusterSpec spec = description.cluster();
         writeDescription(description.withCluster(spec.withNodes(spec.nodes().stream()
                 .filter(node -> !node.name().equals(nodeName))
+                .toList())));
+    }
+
+    /** Records the regions that the cluster has saved for the listed nodes. An empty value removes one. */
+    public void setRegions(Map<String, String> regionsByNode) throws IOException {
+        Description description = readDescription();
+        ClusterSpec spec = description.cluster();
+        writeDescription(description.withCluster(spec.withNodes(spec.nodes().stream()
+                .map(node -> Optional.ofNullable(regionsByNode.get(node.name()))
+                        .map(node::withRegion)
+                        .orElse(node))
                 .toList())));
     }
 

@@ -58,6 +58,11 @@ class RunbooksIT {
         installCluster();
         checkCluster();
 
+        runPrintedCommand("koru node set-regions koru1=east koru2=west koru3=europe");
+        assertThat(runCommand("koru cluster status")).containsPattern("koru3 .* europe ");
+        checkCluster();
+        runCommand("koru node set-regions koru1= koru2= koru3=");
+
         stopServer("koru2");
         LocalDisk.open(getMachineDirectory("koru2")).delete("volume");
         startServer("koru2");

@@ -16,6 +16,9 @@ public interface ClusterApi {
     /** Adds {@code replacement} and removes {@code nodeName} in one decision. */
     CompletableFuture<ClusterStatus> replaceNode(MutationContext context, String nodeName, NodeSpec replacement);
 
+    /** Sets the regions in one decision. The partitions then move their replicas apart. */
+    CompletableFuture<ClusterStatus> setRegions(MutationContext context, RegionAssignment assignment);
+
     /**
      * Lets the recovering replicas of a node count toward majorities without hearing from their peers. Every replica
      * accepts the request, with or without a majority. Saved data can be lost if the node's disk is an old copy, so

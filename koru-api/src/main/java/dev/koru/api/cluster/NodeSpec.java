@@ -1,9 +1,11 @@
 package dev.koru.api.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import java.net.URI;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The name, address and roles of a node.
@@ -12,8 +14,14 @@ import java.util.List;
  * @param host host name or IP address
  * @param basePort first of the consecutive ports that the node uses; it serves the HTTP API
  * @param roles the roles that the node runs
+ * @param region the failure domain, such as a cloud region. Either every node has one or none has
  */
-public record NodeSpec(String name, String host, int basePort, List<NodeRole> roles) {
+public record NodeSpec(
+        String name,
+        String host,
+        int basePort,
+        List<NodeRole> roles,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String region) {
     static final int MAX_BASE_PORT = 65_500;
 
     public NodeSpec {
@@ -21,6 +29,19 @@ public record NodeSpec(String name, String host, int basePort, List<NodeRole> ro
         Validation.requireHost("host", host);
         Validation.requireRange("base_port", basePort, 1, MAX_BASE_PORT);
         Validation.require(!roles.isEmpty(), "roles must not be empty");
+        if (region != null) {
+            Validation.requireName("region", region);
+        }
+    }
+
+    /** Creates a node without a region. */
+    public NodeSpec(String name, String host, int basePort, List<NodeRole> roles) {
+        this(name, host, basePort, roles, null);
+    }
+
+    /** An empty {@code otherRegion} removes the region. */
+    public NodeSpec withRegion(String otherRegion) {
+        return new NodeSpec(name, host, basePort, roles, otherRegion.isEmpty() ? null : otherRegion);
     }
 
     /** Returns the base URL of the node's HTTP server. */

@@ -1,5 +1,6 @@
 package dev.koru.api.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.koru.api.Validation;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param reportRetentionDays how long raw reports are kept
  * @param siteCaches a change lists only the caches to add, move or remove
  * @param dashboardUrl the address in webhook links, such as that of a load balancer; empty for the leader's own
+ * @param nodeFailureTimeoutSeconds how long an ingest node may be down before its replicas move; 0 to never move them
  */
 public record Settings(
         @Nullable Integer grantTtlMillis,
@@ -22,7 +24,8 @@ public record Settings(
         @Nullable Long siteDownloadBytesPerSecond,
         @Nullable Integer reportRetentionDays,
         List<SiteCacheAddress> siteCaches,
-        @Nullable String dashboardUrl) {
+        @Nullable String dashboardUrl,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer nodeFailureTimeoutSeconds) {
     private static final int MAX_HOST_LENGTH = 253;
 
     public Settings {
@@ -30,13 +33,17 @@ public record Settings(
         Validation.requireRange("site_activations_per_second", siteActivationsPerSecond, 0, 1_000_000);
         Validation.requireRange("site_download_bytes_per_second", siteDownloadBytesPerSecond, 0, 1L << 40);
         Validation.requireRange("report_retention_days", reportRetentionDays, 1, 3650);
+        if (nodeFailureTimeoutSeconds != null && nodeFailureTimeoutSeconds != 0) {
+            Validation.requireRange(
+                    "node_failure_timeout_seconds, unless it is 0,", nodeFailureTimeoutSeconds, 10, 604_800);
+        }
         if (dashboardUrl != null && !dashboardUrl.isEmpty()) {
             Validation.require(
                     isOrigin(dashboardUrl), "dashboard_url must have the form https://HOST or https://HOST:PORT");
         }
     }
 
-    /** Creates a change that leaves the site caches and the dashboard URL as they are. */
+    /** Creates a change that leaves the other settings as they are. */
     public Settings(
             @Nullable Integer grantTtlMillis,
             @Nullable Integer siteActivationsPerSecond,
@@ -48,6 +55,7 @@ public record Settings(
                 siteDownloadBytesPerSecond,
                 reportRetentionDays,
                 List.of(),
+                null,
                 null);
     }
 

@@ -12,6 +12,7 @@ import dev.koru.api.access.Role;
 import dev.koru.api.cluster.BackupFileQuery;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.cluster.NodeSpec;
+import dev.koru.api.cluster.RegionAssignment;
 import dev.koru.api.cluster.RepairRequest;
 import dev.koru.api.cluster.RequestState;
 import dev.koru.api.cluster.RequestStateQuery;
@@ -32,6 +33,13 @@ public final class ClusterEndpoints {
             NodeSpec.class,
             ClusterStatus.class,
             "Replace a node with a new one");
+    public static final Endpoint<RegionAssignment, ClusterStatus> SET_REGIONS = Endpoint.of(
+            SLOW_ACTION,
+            "/cluster/regions",
+            ADMIN,
+            RegionAssignment.class,
+            ClusterStatus.class,
+            "Set the regions of nodes");
     public static final Endpoint<RepairRequest, ClusterStatus> OVERRIDE_RESTART_RULE = Endpoint.of(
             REPAIR,
             "/nodes/{name}/override-restart-rule",

@@ -47,6 +47,13 @@ final class SettingsCommand extends ApiCommand {
     @Nullable
     String dashboardUrl;
 
+    @Option(
+            names = "--node-failure-timeout-seconds",
+            paramLabel = "N",
+            description = "How long an ingest node may be down before its replicas move. 0 never moves them.")
+    @Nullable
+    Integer nodeFailureTimeoutSeconds;
+
     @Override
     protected void execute(KoruClient client) {
         Settings changes = new Settings(
@@ -57,7 +64,8 @@ final class SettingsCommand extends ApiCommand {
                 siteCaches.entrySet().stream()
                         .map(cache -> new SiteCacheAddress(cache.getKey(), cache.getValue()))
                         .toList(),
-                dashboardUrl);
+                dashboardUrl,
+                nodeFailureTimeoutSeconds);
         boolean hasChanges = !changes.equals(new Settings(null, null, null, null));
         output.printResult(
                 hasChanges

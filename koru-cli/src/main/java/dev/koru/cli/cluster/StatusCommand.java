@@ -29,6 +29,7 @@ final class StatusCommand extends ApiCommand {
                                 + NodeSpec.formatAddress(
                                         node.node().host(), node.node().basePort()))
                 .addColumn("ROLES", node -> node.node().roles())
+                .addColumn("REGION", node -> node.node().region())
                 .addColumn("REACHABLE", NodeStatus::reachable)
                 .addColumn("CONTROLLER", NodeStatus::controllerState)
                 .addColumn("ROBOTS", NodeStatus::connectedRobotCount)

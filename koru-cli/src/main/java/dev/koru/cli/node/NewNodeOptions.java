@@ -34,6 +34,13 @@ final class NewNodeOptions {
             description = "Default: the roles of the replaced node, or else controller,ingest,gateway.")
     List<NodeRole> roles = new ArrayList<>();
 
+    @Option(
+            names = "--region",
+            paramLabel = "REGION",
+            description = "Required if the other nodes have one. Default: the region of the replaced node.")
+    @Nullable
+    String region;
+
     record AddedNode(NodeSpec node, String nodeDirectory) {
         String formatInstructions() {
             return "Added node " + node.name() + ". Move " + nodeDirectory + " to " + node.host()
@@ -45,10 +52,12 @@ final class NewNodeOptions {
             String name,
             @Nullable String replacedName,
             List<NodeRole> defaultRoles,
+            @Nullable String defaultRegion,
             ClusterDirectory directory,
             Consumer<NodeSpec> registration)
             throws IOException {
-        NodeSpec node = new NodeSpec(name, host, basePort, roles.isEmpty() ? defaultRoles : roles);
+        NodeSpec node = new NodeSpec(
+                name, host, basePort, roles.isEmpty() ? defaultRoles : roles, region == null ? defaultRegion : region);
         Path nodeDirectory = directory
                 .addNode(node, replacedName, () -> registration.accept(node))
                 .root();

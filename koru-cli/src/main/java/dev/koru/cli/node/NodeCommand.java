@@ -37,6 +37,7 @@ import picocli.CommandLine.Parameters;
             NodeCommand.Add.class,
             NodeCommand.Replace.class,
             NodeCommand.Remove.class,
+            SetRegionsCommand.class,
             NodeCommand.Rejoin.class,
             NodeCommand.OverrideRestartRule.class
         })
@@ -58,6 +59,7 @@ public final class NodeCommand {
                             name,
                             null,
                             List.of(NodeRole.values()),
+                            null,
                             directory,
                             node -> saveChange(
                                     client,
@@ -84,16 +86,16 @@ public final class NodeCommand {
             Validation.require(!oldName.equals(newName), "NEW must differ from OLD");
             ClusterDirectory directory = new ClusterDirectory(connection.getClusterDirectory());
             // After a first attempt with an unknown outcome, the cluster may have only the new node.
-            List<NodeRole> oldRoles = client.call(ClusterEndpoints.GET_CLUSTER).nodes().stream()
+            NodeSpec oldNode = client.call(ClusterEndpoints.GET_CLUSTER).nodes().stream()
                     .map(ClusterStatus.NodeStatus::node)
                     .filter(node -> node.name().equals(oldName) || node.name().equals(newName))
                     .findFirst()
-                    .orElseThrow(() -> ApiException.notFound("node " + Validation.quote(oldName) + " does not exist"))
-                    .roles();
+                    .orElseThrow(() -> ApiException.notFound("node " + Validation.quote(oldName) + " does not exist"));
             NewNodeOptions.AddedNode added = newNode.createNode(
                     newName,
                     oldName,
-                    oldRoles,
+                    oldNode.roles(),
+                    oldNode.region(),
                     directory,
                     node -> saveChange(
                             client,

@@ -10,6 +10,7 @@ import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.service.LocalObservation;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Lineages;
+import dev.koru.controller.state.Regions;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.NodeHeartbeat;
@@ -55,6 +56,7 @@ record ClusterDescriber(
                         > knownTopology.getPartitionsCount()) {
             warnings.add(StoredPartitions.describeDetached(knownTopology));
         }
+        warnings.addAll(Regions.listWarnings(topology));
         addArchiveWarnings(warnings);
         addBaselineWarning(warnings);
         addUnlistedRobotWarning(warnings);

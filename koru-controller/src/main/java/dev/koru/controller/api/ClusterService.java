@@ -8,6 +8,7 @@ import dev.koru.api.cluster.BackupFileQuery;
 import dev.koru.api.cluster.ClusterApi;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.cluster.NodeSpec;
+import dev.koru.api.cluster.RegionAssignment;
 import dev.koru.api.cluster.RepairRequest;
 import dev.koru.api.cluster.Settings;
 import dev.koru.api.cluster.SiteCacheAddress;
@@ -24,20 +25,18 @@ import dev.koru.controller.proto.ChangeNodes;
 import dev.koru.controller.proto.ChangeSettings;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.SetRegions;
 import dev.koru.controller.service.LocalObservation;
+import dev.koru.controller.service.ReplacementPlanner;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.controller.state.StoredDocuments;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.ClusterSettings;
-import dev.koru.protocol.wire.IngestRequest;
-import dev.koru.protocol.wire.IngestResponse;
-import dev.koru.protocol.wire.PartitionStatus;
-import dev.koru.protocol.wire.PartitionStatusQuery;
 import dev.koru.protocol.wire.ReplicaStatus;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.transfer.ModelStore;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -48,8 +47,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Implements cluster status, membership, settings and backups. */
 public final class ClusterService implements ClusterApi {
-
-    private static final Duration PARTITION_STATUS_TIMEOUT = Duration.ofSeconds(2);
 
     private static final int FILE_PAGE_BYTES = 4 << 20;
 
@@ -89,7 +86,7 @@ public final class ClusterService implements ClusterApi {
     private CompletableFuture<ClusterStatus> queryStatus() {
         Topology topology = nodeContext.directory().getTopology();
         var replicas = NodeReplicas.queryNodes(nodes, topology);
-        var leaders = Futures.collectResults(PartitionCaller.listPartitionIds(topology), this::queryPartitionLeader);
+        var leaders = Futures.collectResults(PartitionCaller.listPartitionIds(topology), partitions::queryStatus);
         var missingCopies = replicas.thenCompose(cluster -> modelCopies.findMissingCopies(
                 requests.getReplica().getState(),
                 listNodeNames(cluster, replica -> true),
@@ -119,10 +116,40 @@ public final class ClusterService implements ClusterApi {
 
     @Override
     public CompletableFuture<ClusterStatus> addNode(MutationContext context, NodeSpec node) {
-        return requests.saveCommand(requests.createCommand(
-                                context, "node.add", node.name(), StoredDocuments.formatAuditDetail(node))
-                        .setChangeNodes(ChangeNodes.newBuilder().setAddedNode(NodeSpecs.toTopologyNode(node))))
+        ChangeNodes.Builder change = ChangeNodes.newBuilder().setAddedNode(NodeSpecs.toTopologyNode(node));
+        return requests.checkAndSave(
+                        requests.createCommand(
+                                        context, "node.add", node.name(), StoredDocuments.formatAuditDetail(node))
+                                .setChangeNodes(change),
+                        state -> checkAddedRegion(state, change))
                 .thenCompose(saved -> queryStatus());
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> setRegions(MutationContext context, RegionAssignment assignment) {
+        return requests.checkAndSave(
+                        requests.createCommand(
+                                        context,
+                                        "node.set-regions",
+                                        "cluster",
+                                        StoredDocuments.formatAuditDetail(assignment))
+                                .setSetRegions(
+                                        SetRegions.newBuilder().putAllRegionsByNode(assignment.toRegionsByNode())),
+                        state -> checkPlacementSupport(state, "regions"))
+                .thenCompose(saved -> queryStatus());
+    }
+
+    private static void checkAddedRegion(ControllerState state, ChangeNodes.Builder change) {
+        if (!change.getAddedNode().getRegion().isEmpty()) {
+            checkPlacementSupport(state, "a region");
+        }
+    }
+
+    private static void checkPlacementSupport(ControllerState state, String subject) {
+        if (!FeatureLevels.supportsRegions(state.getSettings())) {
+            throw ApiException.conflict("setting " + subject + " needs feature level 7, but the cluster has level "
+                    + FeatureLevels.getCommittedLevel(state.getSettings()) + "; upgrade every node first");
+        }
     }
 
     @Override
@@ -192,14 +219,24 @@ public final class ClusterService implements ClusterApi {
         Optional.ofNullable(changes.siteDownloadBytesPerSecond()).ifPresent(change::setSiteDownloadBytesPerSecond);
         Optional.ofNullable(changes.reportRetentionDays()).ifPresent(change::setReportRetentionDays);
         Optional.ofNullable(changes.dashboardUrl()).ifPresent(change::setDashboardUrl);
+        Optional.ofNullable(changes.nodeFailureTimeoutSeconds()).ifPresent(change::setNodeFailureTimeoutSeconds);
         changes.siteCaches()
                 .forEach(cache -> change.addSiteCachesBuilder()
                         .setRobotName(cache.robotId())
                         .setHost(cache.parseHost())
                         .setBasePort(cache.parseBasePort()));
-        return requests.saveCommand(requests.createCommand(
-                                context, "settings.change", "cluster", StoredDocuments.formatAuditDetail(changes))
-                        .setChangeSettings(change))
+        return requests.checkAndSave(
+                        requests.createCommand(
+                                        context,
+                                        "settings.change",
+                                        "cluster",
+                                        StoredDocuments.formatAuditDetail(changes))
+                                .setChangeSettings(change),
+                        state -> {
+                            if (change.hasNodeFailureTimeoutSeconds()) {
+                                checkPlacementSupport(state, "node_failure_timeout_seconds");
+                            }
+                        })
                 .thenApply(ClusterService::describeSettings);
     }
 
@@ -260,21 +297,13 @@ public final class ClusterService implements ClusterApi {
     }
 
     private CompletableFuture<ClusterStatus> saveRemoval(Command.Builder command, ChangeNodes.Builder change) {
-        return requests.prepareAndSave(
-                        command,
-                        state -> modelCopies
-                                .checkRemoval(state, change.getRemovedNodeName())
-                                .thenApply(checked -> command.setChangeNodes(change)))
+        return requests.prepareAndSave(command, state -> {
+                    checkAddedRegion(state, change);
+                    return modelCopies
+                            .checkRemoval(state, change.getRemovedNodeName())
+                            .thenApply(checked -> command.setChangeNodes(change));
+                })
                 .thenCompose(saved -> queryStatus());
-    }
-
-    private CompletableFuture<Optional<PartitionStatus>> queryPartitionLeader(int partitionId) {
-        IngestRequest request = IngestRequest.newBuilder()
-                .setPartitionStatusQuery(PartitionStatusQuery.getDefaultInstance())
-                .build();
-        return partitions
-                .sendRequest(partitionId, request, PARTITION_STATUS_TIMEOUT)
-                .handle((response, failure) -> Optional.ofNullable(response).map(IngestResponse::getPartitionStatus));
     }
 
     private static Settings describeSettings(ControllerState state) {
@@ -287,6 +316,7 @@ public final class ClusterService implements ClusterApi {
                 settings.getSiteCachesList().stream()
                         .map(cache -> SiteCacheAddress.of(cache.getRobotName(), cache.getHost(), cache.getBasePort()))
                         .toList(),
-                settings.getDashboardUrl());
+                settings.getDashboardUrl(),
+                (int) ReplacementPlanner.getTimeout(settings).toSeconds());
     }
 }

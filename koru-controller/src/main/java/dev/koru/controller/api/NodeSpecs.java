@@ -4,6 +4,7 @@ import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.protocol.wire.Topology;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Conversions between the API's description of a node and the topology's. */
@@ -18,6 +19,7 @@ public final class NodeSpecs {
                 .setController(node.roles().contains(NodeRole.CONTROLLER))
                 .setIngest(node.roles().contains(NodeRole.INGEST))
                 .setGateway(node.roles().contains(NodeRole.GATEWAY))
+                .setRegion(Objects.requireNonNullElse(node.region(), ""))
                 .build();
     }
 
@@ -29,6 +31,6 @@ public final class NodeSpecs {
                     case GATEWAY -> node.getGateway();
                 })
                 .toList();
-        return new NodeSpec(node.getName(), node.getHost(), node.getBasePort(), roles);
+        return new NodeSpec(node.getName(), node.getHost(), node.getBasePort(), roles).withRegion(node.getRegion());
     }
 }

@@ -58,8 +58,8 @@ final class RolloutPlanner {
         StartValidator.checkStart(state, spec.name(), model.getDigest(), targets, retry, spec.takeOver());
     }
 
-    int countTargets() {
-        return targets.cardinality();
+    BitSet getTargets() {
+        return targets;
     }
 
     GatePlan createPlan(FleetHistory history, long seed) {

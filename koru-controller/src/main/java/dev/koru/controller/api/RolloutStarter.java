@@ -139,10 +139,10 @@ final class RolloutStarter {
             ControllerState state, RolloutSpec spec, boolean retry, boolean reproducible) {
         FreezeWindows.checkWindows(spec);
         RolloutPlanner planner = new RolloutPlanner(state, spec, retry);
-        heapLimit.checkStart(state, planner.countTargets());
+        heapLimit.checkStart(state, planner.getTargets().cardinality());
         long seed = spec.seed() == null ? requests.generateNumber(MAX_GENERATED_SEED) : spec.seed();
         Executor worker = requests.getBulkWorker();
-        return GatePlans.fetchHistory(partitions, state, worker)
+        return GatePlans.fetchHistory(partitions, state, planner.getTargets(), worker)
                 .thenComposeAsync(
                         history -> {
                             GatePlan fitted = planner.createPlan(history, seed);

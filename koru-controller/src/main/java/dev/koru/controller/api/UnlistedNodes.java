@@ -52,8 +52,14 @@ record UnlistedNodes(Topology topology, List<Topology.Node> nodes) {
         String roles =
                 NodeSpecs.toSpec(node).roles().stream().map(Json::formatEnum).collect(Collectors.joining(","));
         return ("Node %1$s runs, but the cluster does not list it, as after the restore of an earlier backup."
-                        + " Stop it, or run: koru node %2$s %1$s --host %3$s --base-port %4$d --roles %5$s")
-                .formatted(node.getName(), action, node.getHost(), node.getBasePort(), roles);
+                        + " Stop it, or run: koru node %2$s %1$s --host %3$s --base-port %4$d --roles %5$s%6$s")
+                .formatted(
+                        node.getName(),
+                        action,
+                        node.getHost(),
+                        node.getBasePort(),
+                        roles,
+                        node.getRegion().isEmpty() ? "" : " --region " + node.getRegion());
     }
 
     private static boolean wasRemoved(ControllerState state, String nodeName) {

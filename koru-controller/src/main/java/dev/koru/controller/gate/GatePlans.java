@@ -26,10 +26,14 @@ public final class GatePlans {
     private GatePlans() {}
 
     /** Collects the history of all partitions, and merges it on {@code worker}. */
+    /** Needs only the partitions of {@code cohortIds}. The result can include their other cohorts. */
     public static CompletableFuture<FleetHistory> fetchHistory(
-            PartitionCaller partitions, ControllerState state, Executor worker) {
+            PartitionCaller partitions, ControllerState state, BitSet cohortIds, Executor worker) {
         return partitions
-                .sendToAll(state, IngestRequest.newBuilder().setHistoryQuery(HistoryQuery.getDefaultInstance()))
+                .sendByCohort(
+                        state,
+                        cohortIds,
+                        ownIds -> IngestRequest.newBuilder().setHistoryQuery(HistoryQuery.getDefaultInstance()))
                 .thenApplyAsync(
                         responses -> FleetHistory.merge(responses.stream()
                                 .map(response -> FleetHistory.fromBytes(

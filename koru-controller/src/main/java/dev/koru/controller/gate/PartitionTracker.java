@@ -4,7 +4,6 @@ import dev.koru.gate.state.Conditions;
 import dev.koru.protocol.wire.ObservedModels;
 import dev.koru.protocol.wire.PartitionUpdate;
 import dev.koru.runtime.EventLoop;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,15 +40,13 @@ public final class PartitionTracker {
                 .collect(Collectors.toSet());
     }
 
-    /**
-     * Returns the age of the least current partition, or empty if one has published nothing. Ids from {@code partitionCount} on
-     * belong to a split that has not been completed.
-     */
-    Optional<Long> findMaxDataAgeMillis(int partitionCount) {
-        Map<Integer, Long> timesMillis = dataTimesMillis.headMap(partitionCount);
-        return timesMillis.isEmpty() || timesMillis.size() < partitionCount
+    /** Returns the age of the least current of {@code partitionIds}, or empty if one has published nothing. */
+    Optional<Long> findMaxDataAgeMillis(Set<Integer> partitionIds) {
+        List<Optional<Long>> agesMillis =
+                partitionIds.stream().map(this::findDataAgeMillis).toList();
+        return agesMillis.contains(Optional.<Long>empty())
                 ? Optional.empty()
-                : Optional.of(eventLoop.getTimeMillis() - Collections.min(timesMillis.values()));
+                : agesMillis.stream().flatMap(Optional::stream).max(Long::compare);
     }
 
     public List<ObservedModels> listObservedModels() {

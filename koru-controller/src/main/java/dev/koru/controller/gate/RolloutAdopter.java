@@ -75,7 +75,9 @@ public final class RolloutAdopter {
         if (rollouts.stream().allMatch(RolloutRecord::getReconstructed)) {
             nextReviewMillis = nowMillis + HISTORY_POLL_PERIOD.toMillis();
         }
-        pendingAdoption = GatePlans.fetchHistory(partitions, state, worker)
+        BitSet targets = new BitSet();
+        rollouts.forEach(rollout -> targets.or(Rollouts.getTargetCohorts(rollout)));
+        pendingAdoption = GatePlans.fetchHistory(partitions, state, targets, worker)
                 .thenApplyAsync(
                         history -> rollouts.stream()
                                 .filter(rollout -> !rollout.getReconstructed() || hasHistory(state, rollout, history))

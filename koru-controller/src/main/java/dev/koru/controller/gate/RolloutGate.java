@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredDocuments;
 import dev.koru.controller.state.WatchCopies;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +48,8 @@ final class RolloutGate implements AutoCloseable {
     private long rebuildMillis;
     private ByteString plan = ByteString.EMPTY;
     private boolean copiesChecked;
+    /** The partitions of the rollout's cohorts, or empty until they are needed. No other partition can hold it. */
+    private Set<Integer> partitionIds = Set.of();
 
     RolloutGate(GateInputs inputs, ControllerState state, RolloutRecord rollout) {
         this.inputs = inputs;
@@ -75,6 +79,10 @@ final class RolloutGate implements AutoCloseable {
     }
 
     void setSavedState(ControllerState newState, RolloutRecord newRollout) {
+        if (newState.getInventory().getRevision() != state.getInventory().getRevision()
+                || newRollout.getTargetCohortIdsCount() != rollout.getTargetCohortIdsCount()) {
+            partitionIds = Set.of();
+        }
         state = newState;
         rollout = newRollout;
         copiesChecked = false;
@@ -154,7 +162,13 @@ final class RolloutGate implements AutoCloseable {
     }
 
     Optional<Long> findDataAgeMillis() {
-        return inputs.partitions().findMaxDataAgeMillis(state.getTopology().getPartitionsCount());
+        if (partitionIds.isEmpty()) {
+            partitionIds = Rollouts.getTargetCohorts(rollout).stream()
+                    .mapToObj(id ->
+                            Cohorts.getSite(state.getInventory().getTable(), id).getPartitionId())
+                    .collect(Collectors.toSet());
+        }
+        return inputs.partitions().findMaxDataAgeMillis(partitionIds);
     }
 
     @Override

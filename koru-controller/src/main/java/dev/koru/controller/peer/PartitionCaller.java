@@ -11,6 +11,8 @@ import dev.koru.protocol.Services;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
+import dev.koru.protocol.wire.PartitionStatus;
+import dev.koru.protocol.wire.PartitionStatusQuery;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.EventLoop;
@@ -19,6 +21,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -28,6 +31,7 @@ import java.util.stream.IntStream;
 public final class PartitionCaller {
     public static final Duration QUERY_TIMEOUT = Duration.ofSeconds(8);
 
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration RELAY_PERIOD = Duration.ofMillis(750);
 
     private final NodeContext context;
@@ -68,6 +72,15 @@ public final class PartitionCaller {
                             response.getStatus() == IngestResponse.Status.STATUS_OK, response.getErrorMessage());
                     return response;
                 });
+    }
+
+    /** Returns the status from the partition's confirmed leader, or empty if none answers in time. */
+    public CompletableFuture<Optional<PartitionStatus>> queryStatus(int partitionId) {
+        IngestRequest request = IngestRequest.newBuilder()
+                .setPartitionStatusQuery(PartitionStatusQuery.getDefaultInstance())
+                .build();
+        return sendRequest(partitionId, request, STATUS_TIMEOUT)
+                .handle((response, failure) -> Optional.ofNullable(response).map(IngestResponse::getPartitionStatus));
     }
 
     /** Sends another controller's request, by the direct route only. */

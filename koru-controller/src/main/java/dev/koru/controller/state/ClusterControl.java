@@ -36,14 +36,15 @@ final class ClusterControl {
         }
         if (command.hasRemovedNodeName()) {
             String name = command.getRemovedNodeName();
-            topology.removeNodes(findIndex(topology, name)
-                    .orElseThrow(() -> ApiException.notFound("node " + Validation.quote(name) + " does not exist")));
+            topology.removeNodes(getNodeIndex(topology, name));
+            PlacementControl.clearEvacuation(topology, name);
         }
         checkRole(topology, "controller", Topology.Node::getController);
         checkRole(topology, "ingest", Topology.Node::getIngest);
         checkRole(topology, "gateway", Topology.Node::getGateway);
         if (command.hasAddedNode()) {
             checkPorts(topology, command.getAddedNode());
+            Regions.checkComplete(topology.getNodesList());
         }
         transaction.getState().setTopology(PartitionPlacement.rebalancePartitions(topology.build()));
     }
@@ -71,6 +72,9 @@ final class ClusterControl {
         }
         if (change.hasDashboardUrl()) {
             settings.setDashboardUrl(change.getDashboardUrl());
+        }
+        if (change.hasNodeFailureTimeoutSeconds()) {
+            settings.setNodeFailureTimeoutSeconds(change.getNodeFailureTimeoutSeconds());
         }
         changeSiteCaches(state.getInventory().getTable(), settings, change.getSiteCachesList());
         state.setSettings(settings);
@@ -114,6 +118,11 @@ final class ClusterControl {
                         .formatted(added.getBasePort(), Port.COUNT, node.getName(), node.getBasePort()));
             }
         }
+    }
+
+    static int getNodeIndex(Topology.Builder topology, String name) {
+        return findIndex(topology, name)
+                .orElseThrow(() -> ApiException.notFound("node " + Validation.quote(name) + " does not exist"));
     }
 
     private static OptionalInt findIndex(Topology.Builder topology, String name) {

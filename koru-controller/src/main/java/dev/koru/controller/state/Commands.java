@@ -114,6 +114,10 @@ public final class Commands {
             case PREPARE_SPLIT -> SplitControl.prepareSplit(transaction, command.getPrepareSplit());
             case COMMIT_SPLIT -> SplitControl.commitSplit(transaction, command.getCommitSplit());
             case CHANGE_NODES -> ClusterControl.changeNodes(transaction, command.getChangeNodes());
+            case SET_REGIONS ->
+                PlacementControl.setRegions(transaction, command.getSetRegions().getRegionsByNodeMap());
+            case MOVE_REPLICA -> PlacementControl.moveReplica(transaction, command.getMoveReplica());
+            case READMIT_NODE -> PlacementControl.readmitNode(transaction, command.getReadmitNode());
             case CHANGE_SETTINGS -> ClusterControl.changeSettings(transaction, command.getChangeSettings());
             case LOWER_GRANT_BOUND -> ClusterControl.lowerGrantBound(transaction, command.getLowerGrantBound());
             case RECOVER_REVOCATIONS ->

@@ -53,8 +53,11 @@ public record SurvivingState(ControllerState state) {
     /** Returns {@code backup} with the nodes that run now. */
     private ControllerState updateTopology(ControllerState backup) {
         Topology current = state.getTopology();
-        Topology.Builder topology =
-                backup.getTopology().toBuilder().clearNodes().addAllNodes(current.getNodesList());
+        Topology.Builder topology = backup.getTopology().toBuilder()
+                .clearNodes()
+                .addAllNodes(current.getNodesList())
+                .clearEvacuatedNodeNames()
+                .addAllEvacuatedNodeNames(current.getEvacuatedNodeNamesList());
         for (int id = 0; id < Math.min(topology.getPartitionsCount(), current.getPartitionsCount()); id++) {
             topology.getPartitionsBuilder(id)
                     .clearNodeNames()

@@ -146,7 +146,7 @@ class ReportServiceTest {
     @Test
     void settingTheRetentionRecordsItsGeneration() {
         cluster.mutate((api, context) ->
-                api.cluster().changeSettings(context, new Settings(null, null, null, 30, List.of(), null)));
+                api.cluster().changeSettings(context, new Settings(null, null, null, 30, List.of(), null, null)));
 
         assertThat(cluster.awaitView().settings().getRetentionGeneration()).isEqualTo(1);
     }

@@ -58,7 +58,8 @@ class SiteCacheTargetTest {
                         Lineages.findCohorts(withBaseline.getLineages(), lineage -> Lineages.isKnownGood(lineage, "v1"))
                                 .stream())
                 .containsExactly(0);
-        assertThat(new RolloutPlanner(withBaseline, SPEC, false).countTargets()).isOne();
+        assertThat(new RolloutPlanner(withBaseline, SPEC, false).getTargets().cardinality())
+                .isOne();
     }
 
     @Test

@@ -121,7 +121,7 @@ class WebhookServiceTest {
     }
 
     private void setDashboardUrl(String url) {
-        Settings change = new Settings(null, null, null, null, List.of(), url);
+        Settings change = new Settings(null, null, null, null, List.of(), url, null);
         cluster.mutate((api, context) -> api.cluster().changeSettings(context, change));
     }
 

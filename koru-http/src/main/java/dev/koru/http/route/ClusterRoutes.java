@@ -24,6 +24,7 @@ final class ClusterRoutes {
                 call -> cluster.overrideRestartRule(call.context(), null, call.request()));
         router.bind(
                 ClusterEndpoints.REJOIN_NODE, call -> cluster.rejoinNode(call.context(), call.name(), call.request()));
+        router.bind(ClusterEndpoints.SET_REGIONS, call -> cluster.setRegions(call.context(), call.request()));
         router.bind(ClusterEndpoints.GET_SETTINGS, call -> cluster.getSettings());
         router.bind(
                 ClusterEndpoints.CHANGE_SETTINGS,

@@ -6,6 +6,7 @@ import dev.koru.api.cluster.NodeSpec;
 import dev.koru.controller.Controller;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Generations;
+import dev.koru.controller.state.Regions;
 import dev.koru.ingest.IngestNode;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.LocalDisk;
@@ -43,6 +44,7 @@ public record ClusterRebuilder(ClusterDirectory directory, ClusterBackup backup)
      */
     public ClusterDirectory.Description rebuildCluster(List<NodeSpec> nodes) throws IOException {
         ClusterDirectory.Description description = describeCluster(backup.state(), nodes);
+        Regions.checkComplete(description.cluster().toTopology().getNodesList());
         Path nodesDirectory = directory.getNodesDirectory();
         LocalDisk.open(nodesDirectory);
         for (NodeDirectoryLayout layout : directory.listNodeLayouts()) {

@@ -40,6 +40,7 @@ public final class SeedRun {
     private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration WATCH_TIMEOUT = Duration.ofMinutes(10);
     private static final int WATCH_SEED_INTERVAL = 5;
+    private static final int REPLACEMENT_SEED_INTERVAL = 2;
     private static final int RESTORE_SEED_INTERVAL = 3;
     private static final int GATE_COUNT_SEED_INTERVAL = 5;
     private static final Duration PROBE_FAULT_DURATION = Duration.ofMinutes(3);
@@ -92,6 +93,10 @@ public final class SeedRun {
     private FaultSchedule runSafetyPhase() {
         labelLogLines();
         retryCommand("load the fleet", operator::loadFleet);
+        if (seed % REPLACEMENT_SEED_INTERVAL == 0) {
+            // Many faults then outlast it, so the leader replaces replicas during the others.
+            retryCommand("shorten the node failure timeout", () -> operator.setNodeFailureTimeout(10));
+        }
         fleet.startRobots(cluster.listGatewayAddresses());
         SplittableRandom random = simulation.getRandom();
         long endMillis = simulation.getTimeMillis() + random.nextLong(40_000, 240_000);

@@ -30,16 +30,24 @@ final class VirtualCluster {
     private final List<VirtualNode> nodes = new ArrayList<>();
 
     VirtualCluster(Simulation simulation) throws IOException {
+        this(simulation, drawSpec(simulation));
+    }
+
+    VirtualCluster(Simulation simulation, ClusterSpec spec) throws IOException {
         this.simulation = simulation;
+        this.spec = spec;
+        for (NodeSpec node : spec.nodes()) {
+            startNode(node).format(Instant.EPOCH);
+        }
+    }
+
+    private static ClusterSpec drawSpec(Simulation simulation) {
         int controllerCount = simulation.getRandom().nextInt(3) == 0 ? 5 : 3;
-        spec = new ClusterSpec(
+        return new ClusterSpec(
                 IntStream.rangeClosed(0, controllerCount)
                         .mapToObj(index -> createSpec(index, index < controllerCount))
                         .toList(),
                 simulation.getRandom().nextInt(1, 3));
-        for (NodeSpec node : spec.nodes()) {
-            startNode(node).format(Instant.EPOCH);
-        }
     }
 
     static double drawClockRate(Simulation simulation) {

@@ -151,9 +151,13 @@ final class VirtualNode {
         ControllerApi api = null;
         if (isController()) {
             api = node.startController(SharedCredentials.AUTHORITY.robots());
+        }
+        if (getSpec().roles().contains(NodeRole.INGEST)) {
             node.startIngest(ingestOptions);
         }
-        node.startGateway(2);
+        if (getSpec().roles().contains(NodeRole.GATEWAY)) {
+            node.startGateway(2);
+        }
         process = new Instance(environment.createEventLoop("client"), node, api);
     }
 }

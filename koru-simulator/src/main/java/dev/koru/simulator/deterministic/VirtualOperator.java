@@ -5,6 +5,7 @@ import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
 import dev.koru.api.access.RobotRevocation;
 import dev.koru.api.cluster.NodeSpec;
+import dev.koru.api.cluster.Settings;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.Selector;
 import dev.koru.api.model.RecallRequest;
@@ -70,6 +71,11 @@ final class VirtualOperator {
         client.mutate((api, context) -> api.fleet().importInventory(context, fleet.getInventory()));
         client.mutate((api, context) -> api.reports().importHistory(context, fleet.getHistory()));
         registerModel(VirtualModel.INSTALLED);
+    }
+
+    void setNodeFailureTimeout(int seconds) {
+        Settings change = new Settings(null, null, null, null, List.of(), null, seconds);
+        client.mutate((api, context) -> api.cluster().changeSettings(context, change));
     }
 
     void issueRandomCommand() {

@@ -204,7 +204,7 @@ class RevertConfirmationTest {
     void siteCacheIsNotCountedAsARobot() {
         importRow(new InventoryRow("cache", "site-0", "r1", "pick"));
         Settings settings =
-                new Settings(null, null, null, null, List.of(new SiteCacheAddress("cache", "cache:7400")), null);
+                new Settings(null, null, null, null, List.of(new SiteCacheAddress("cache", "cache:7400")), null, null);
         client.mutate((api, context) -> api.cluster().changeSettings(context, settings));
         promoteModel("release", Selector.ALL, List.of());
         assertThat(readProgress().missingCandidateCount()).isZero();

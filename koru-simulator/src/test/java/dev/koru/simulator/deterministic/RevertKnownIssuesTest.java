@@ -84,8 +84,8 @@ class RevertKnownIssuesTest {
     @Test
     @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void rollbackAfterARebuildAwaitsAnOfflineRobotThatAlsoRunsACache() throws IOException {
-        Settings settings =
-                new Settings(null, null, null, null, List.of(new SiteCacheAddress("robot-0", "robot-0:7400")), null);
+        Settings settings = new Settings(
+                null, null, null, null, List.of(new SiteCacheAddress("robot-0", "robot-0:7400")), null, null);
         fleet.client().mutate((api, context) -> api.cluster().changeSettings(context, settings));
         robot.getRobot().setLinkUp(false);
         fleet.cluster().restoreBackup(fleet.client().call(api -> api.cluster().createBackup()), true);

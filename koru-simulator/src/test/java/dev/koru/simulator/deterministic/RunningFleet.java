@@ -8,7 +8,10 @@ import java.util.List;
 /** A cluster without faults whose robots are connected and run the baseline. */
 record RunningFleet(VirtualCluster cluster, VirtualClient client, VirtualOperator operator, List<VirtualRobot> robots) {
     static RunningFleet start(Simulation simulation) throws IOException {
-        VirtualCluster cluster = new VirtualCluster(simulation);
+        return start(simulation, new VirtualCluster(simulation));
+    }
+
+    static RunningFleet start(Simulation simulation, VirtualCluster cluster) {
         VirtualFleet fleet = new VirtualFleet(simulation);
         VirtualClient client = new VirtualClient(simulation, cluster);
         VirtualOperator operator = new VirtualOperator(simulation, cluster, fleet, client);
