@@ -44,9 +44,8 @@ struct koru_connection {
     /* The process that last connected. A forked worker has a copy of its counts. */
     pid_t owner_id;
     char client_id[17];
-    /* The reports in confirmed gaps, and in the unconfirmed gap of this connection. */
-    double gap_offset;
-    double declared_report_count;
+    double confirmed_report_count;
+    bool identified;
 };
 
 static void append_bytes(byte_queue *queue, const char *bytes, size_t size) {
@@ -105,27 +104,39 @@ static bool send_number(koru_connection *connection, const char *type, const cha
     return koru_send_message(connection, message);
 }
 
-static void send_gap_id(koru_connection *connection) {
-    cJSON *message = koru_create_message("gap_id");
+/* Its offset is that of the last report_count reports. */
+static cJSON *create_numbering_message(const koru_connection *connection, const char *type, double report_count) {
+    cJSON *message = koru_create_message(type);
+    double offset = connection->confirmed_report_count + connection->unconfirmed_report_count - report_count;
     require_allocation(cJSON_AddStringToObject(message, "client_id", connection->client_id));
-    require_allocation(
-        cJSON_AddNumberToObject(message, "offset", connection->gap_offset + connection->declared_report_count));
-    koru_send_message(connection, message);
+    require_allocation(cJSON_AddNumberToObject(message, "offset", offset));
+    return message;
 }
 
+static cJSON *add_clock(cJSON *message) {
+    require_allocation(cJSON_AddNumberToObject(message, "clock_millis", (double)get_boot_time_millis()));
+    return message;
+}
+
+/* Declares the last report_count reports as a gap. */
 static void send_gap(koru_connection *connection, double report_count) {
     if (report_count > 0) {
-        send_gap_id(connection);
-        connection->declared_report_count += report_count;
+        koru_send_message(connection, create_numbering_message(connection, "gap_id", report_count));
         send_number(connection, "gap", "report_count", report_count);
     }
+}
+
+static void resume_reports(koru_connection *connection) {
+    double report_count = connection->unconfirmed_report_count;
+    koru_send_message(connection, add_clock(create_numbering_message(connection, "identify", report_count)));
+    send_gap(connection, report_count);
 }
 
 /* The next agent reads the gaps in this directory. */
 static void create_gap_file(const koru_connection *connection) {
     char path[PATH_MAX];
     snprintf(path, sizeof path, "%s.gaps/%s-%.0f-%.0f", connection->socket_path, connection->client_id,
-             connection->gap_offset, connection->unconfirmed_report_count);
+             connection->confirmed_report_count, connection->unconfirmed_report_count);
     int descriptor = open(path, O_WRONLY | O_CREAT | O_CLOEXEC, 0660);
     if (descriptor < 0) {
         log_error(connection->callbacks, "Cannot declare the unconfirmed reports as a gap", strerror(errno));
@@ -162,7 +173,8 @@ static void send_detach(koru_connection *connection) {
 static void open_connection(koru_connection *connection) {
     connection->owner_id = getpid();
     connection->received.size = connection->unsent.size = 0;
-    connection->saved_report_count = connection->declared_report_count = 0;
+    connection->saved_report_count = 0;
+    connection->identified = false;
     koru_open_socket(&connection->socket, connection->socket_path);
 }
 
@@ -210,14 +222,14 @@ void koru_destroy_connection(koru_connection *connection) {
     }
     if (!connection->socket.open && connection->unconfirmed_report_count > 0) {
         open_connection(connection);
-        send_gap(connection, connection->unconfirmed_report_count);
+        resume_reports(connection);
     }
     int64_t deadline_millis = get_boot_time_millis() + CLOSE_TIMEOUT_MILLIS;
     flush_queue(connection, deadline_millis);
     if (connection->socket.open && connection->unconfirmed_report_count > 0) {
         send_gap(connection, truncate_queue(&connection->unsent));
         /* An agent that saves everything after the deadline deletes the gap file of this id. */
-        send_gap_id(connection);
+        koru_send_message(connection, create_numbering_message(connection, "gap_id", 0));
     }
     send_detach(connection);
     wait_for_confirmation(connection, deadline_millis);
@@ -252,14 +264,19 @@ bool koru_try_attach(koru_connection *connection) {
     }
     send_number(connection, "attach", "version", PROTOCOL_VERSION);
     if (is_new_connection) {
-        /* Before the answer to attach, an earlier agent's refusal of gap_id would look like it. */
-        send_gap(connection, connection->unconfirmed_report_count);
+        /* Before the answer to attach, an earlier agent's refusal would look like that answer. */
+        resume_reports(connection);
     }
     return connection->socket.open;
 }
 
 bool koru_send_message(koru_connection *connection, cJSON *message) {
-    connection->unconfirmed_report_count += koru_has_type(message, "report") ? 1 : 0;
+    if (koru_has_type(message, "report")) {
+        connection->unconfirmed_report_count++;
+        if (connection->identified) {
+            add_clock(message);
+        }
+    }
     if (connection->unsent.size > MAX_UNSENT_BYTES) {
         /* The next connection declares the gap. */
         truncate_queue(&connection->unsent);
@@ -281,10 +298,10 @@ static void handle_message(koru_connection *connection, const cJSON *message) {
     if (koru_has_type(message, "saved")) {
         double report_count = cJSON_GetNumberValue(cJSON_GetObjectItem(message, "report_count"));
         connection->unconfirmed_report_count -= report_count - connection->saved_report_count;
+        connection->confirmed_report_count += report_count - connection->saved_report_count;
         connection->saved_report_count = report_count;
-        /* The gap precedes all reports, so every confirmation covers it. */
-        connection->gap_offset += connection->declared_report_count;
-        connection->declared_report_count = 0;
+    } else if (koru_has_type(message, "identified")) {
+        connection->identified = true;
     } else if (koru_has_type(message, "error") && !connection->attached) {
         connection->attach_refused = true;
     } else if (koru_has_type(message, "assignment")) {

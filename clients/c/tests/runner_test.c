@@ -81,7 +81,7 @@ static void test_stream_ends_although_a_forked_worker_lives(koru_runner *runner,
     assert(strstr(stream, "{\"type\":\"failed\",\"digest\":\"\"}"));
     assert(
         strstr(stream, "\"counters\":{\"drop_count\":3},\"values\":{\"latency\":[4.5,null]}}\n{\"type\":\"gap_id\""));
-    assert(strstr(stream, "\"offset\":0}\n{\"type\":\"detach\"}"));
+    assert(strstr(stream, "\"offset\":1}\n{\"type\":\"detach\"}"));
     kill(worker_id, SIGKILL);
     waitpid(worker_id, NULL, 0);
 }
@@ -184,14 +184,16 @@ static void test_gap_keeps_its_offset_until_it_is_confirmed(koru_runner *runner,
         koru_send_report(runner, &(koru_report){.interval_millis = 1});
         int agent = accept_connection(runner, server);
         char stream[4096] = "";
-        int report_count, offset;
+        int report_count, offset, confirmed_count;
         assert(recv(agent, stream, sizeof stream - 1, 0) > 0);
         char last_character = 0;
         assert(sscanf(stream,
                       "{\"type\":\"attach\",\"version\":2}\n"
+                      "{\"type\":\"identify\",\"client_id\":\"%*16[0-9a-f]\",\"offset\":%d,\"clock_millis\":%*d}\n"
                       "{\"type\":\"gap_id\",\"client_id\":\"%*16[0-9a-f]\",\"offset\":%d}\n"
                       "{\"type\":\"gap\",\"report_count\":%d%c",
-                      &offset, &report_count, &last_character) == 3);
+                      &confirmed_count, &offset, &report_count, &last_character) == 4);
+        assert(confirmed_count == offset);
         /* Agents of earlier releases refuse a gap that has any other field. */
         assert(last_character == '}');
         assert(report_count == expected_gaps[index][0] && offset == expected_gaps[index][1]);
@@ -200,6 +202,20 @@ static void test_gap_keeps_its_offset_until_it_is_confirmed(koru_runner *runner,
         }
         close(agent);
     }
+}
+
+static void test_reports_have_a_time_once_the_agent_accepts_it(koru_runner *runner, int server) {
+    int agent = accept_connection(runner, server);
+    for (int identified = 0; identified < 2; identified++) {
+        koru_is_revert_due(runner);
+        koru_send_report(runner, &(koru_report){.interval_millis = 1});
+        char stream[4096] = "";
+        assert(recv(agent, stream, sizeof stream - 1, 0) > 0);
+        assert((strstr(strstr(stream, "\"report\""), "clock_millis") != NULL) == identified);
+        dprintf(agent, "{\"type\":\"identified\"}\n{\"type\":\"saved\",\"report_count\":%d}\n", identified + 1);
+    }
+    koru_close_runner(runner);
+    close(agent);
 }
 
 static void test_robot_that_only_reports_still_loads(koru_runner *runner, int agent) {
@@ -255,7 +271,7 @@ static void test_close_leaves_a_gap_for_what_the_agent_did_not_save(koru_runner 
     }
     int agent = accept(server, NULL, NULL);
     dprintf(agent, "{\"type\":\"saved\",\"report_count\":2}\n");
-    close_with_gap_file(runner, "runner_test.sock.gaps/*-0-1");
+    close_with_gap_file(runner, "runner_test.sock.gaps/*-2-1");
     close(agent);
 }
 
@@ -295,6 +311,7 @@ int main(void) {
     koru_close_runner(runner);
     close(agent);
     test_robot_that_only_reports_reconnects(koru_create_runner(ADDRESS.sun_path, &callbacks), server);
+    test_reports_have_a_time_once_the_agent_accepts_it(koru_create_runner(ADDRESS.sun_path, &callbacks), server);
     test_forked_worker_declares_no_gap(koru_create_runner(ADDRESS.sun_path, &callbacks), server);
     runner = koru_create_runner(ADDRESS.sun_path, &callbacks);
     test_waits_for_the_assignment_of_a_new_agent(runner, accept_connection(runner, server), server);

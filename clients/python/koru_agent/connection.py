@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from koru_agent.messages import HealthReport, Message
+from koru_agent.messages import HealthReport, Message, get_boot_time_millis
 
 PROTOCOL_VERSION = 2
 # The agent listens here while its directory is read-only.
@@ -70,9 +70,8 @@ class AgentConnection:
         self._unconfirmed_report_count = 0
         self._saved_report_count = 0
         self._client_id = os.urandom(8).hex()
-        # The reports in confirmed gaps, and in the unconfirmed gap of this connection.
-        self._gap_offset = 0
-        self._declared_report_count = 0
+        self._confirmed_report_count = 0
+        self._identified = False
         _connections.add(self)
 
     def is_open(self) -> bool:
@@ -96,8 +95,8 @@ class AgentConnection:
             self._open_socket()
         self.send_message({"type": "attach", "version": PROTOCOL_VERSION})
         if is_new_connection:
-            # Before the answer to attach, an earlier agent's refusal of gap_id would look like it.
-            self._send_gap(self._unconfirmed_report_count)
+            # Before the answer to attach, an earlier agent's refusal would look like that answer.
+            self._resume_reports()
         return self.is_open()
 
     def send_message(self, message: Message) -> bool:
@@ -114,7 +113,10 @@ class AgentConnection:
 
     def send_report(self, report: HealthReport) -> bool:
         self._unconfirmed_report_count += 1
-        return self.send_message(report.create_message())
+        message = report.create_message()
+        if self._identified:
+            message["clock_millis"] = get_boot_time_millis()
+        return self.send_message(message)
 
     def receive_messages(self, timeout_seconds: float) -> list[Message]:
         """Return all complete messages, waiting up to timeout_seconds for the first."""
@@ -145,7 +147,7 @@ class AgentConnection:
         self.receive_messages(0)
         if self._socket is None and self._unconfirmed_report_count > 0:
             self._open_socket()
-            self._send_gap(self._unconfirmed_report_count)
+            self._resume_reports()
         deadline = time.monotonic() + CLOSE_TIMEOUT_SECONDS
         while self._socket is not None and self._unsent and time.monotonic() < deadline:
             poller = select.poll()
@@ -155,7 +157,7 @@ class AgentConnection:
         if self._socket is not None and self._unconfirmed_report_count > 0:
             self._send_gap(self._truncate_queue())
             # An agent that saves everything after the deadline deletes the gap file of this id.
-            self._send_gap_id()
+            self._send_gap_id(0)
         self._send_detach()
         while self.is_open() and self._unconfirmed_report_count > 0 and time.monotonic() < deadline:
             self.receive_messages(max(0, deadline - time.monotonic()))
@@ -175,19 +177,25 @@ class AgentConnection:
             self._socket.close()
             self._socket = None
 
+    def _resume_reports(self) -> None:
+        numbering = {"client_id": self._client_id, "offset": self._confirmed_report_count}
+        self.send_message({"type": "identify", **numbering, "clock_millis": get_boot_time_millis()})
+        self._send_gap(self._unconfirmed_report_count)
+
     def _send_gap(self, report_count: int) -> None:
+        """Declare the last report_count reports as a gap."""
         if report_count > 0:
-            self._send_gap_id()
-            self._declared_report_count += report_count
+            self._send_gap_id(report_count)
             self.send_message({"type": "gap", "report_count": report_count})
 
-    def _send_gap_id(self) -> None:
-        offset = self._gap_offset + self._declared_report_count
+    def _send_gap_id(self, report_count: int) -> None:
+        offset = self._confirmed_report_count + self._unconfirmed_report_count - report_count
         self.send_message({"type": "gap_id", "client_id": self._client_id, "offset": offset})
 
     def _create_gap_file(self) -> None:
         if self._unconfirmed_report_count > 0:
-            name = f"{self._client_id}-{self._gap_offset}-{self._unconfirmed_report_count}"
+            offset = self._confirmed_report_count
+            name = f"{self._client_id}-{offset}-{self._unconfirmed_report_count}"
             try:
                 Path(f"{self._socket_path}{GAP_DIRECTORY_SUFFIX}", name).touch()
             except OSError as error:
@@ -214,18 +222,20 @@ class AgentConnection:
         client.setblocking(False)
         self._received.clear()
         self._unsent.clear()
-        self._saved_report_count = self._declared_report_count = 0
+        self._saved_report_count = 0
+        self._identified = False
         paths = (f"{self._socket_path}{suffix}" for suffix in ("", FALLBACK_SUFFIX))
         if not any(_try_connect(client, Path(path)) for path in paths):
             self.close()
 
     def _handle_message(self, message: Message) -> None:
         if message["type"] == "saved":
-            self._unconfirmed_report_count -= message["report_count"] - self._saved_report_count
-            self._saved_report_count = message["report_count"]
-            # The gap precedes all reports, so every confirmation covers it.
-            self._gap_offset += self._declared_report_count
-            self._declared_report_count = 0
+            added_count = message["report_count"] - self._saved_report_count
+            self._unconfirmed_report_count -= added_count
+            self._confirmed_report_count += added_count
+            self._saved_report_count += added_count
+        elif message["type"] == "identified":
+            self._identified = True
         elif message["type"] == "error" and not self._attached:
             self._attach_refused = True
         elif message["type"] == "assignment":

@@ -92,8 +92,9 @@ class ModelRunnerTest(unittest.TestCase):
         """Return the client_id of the gap that follows the attach request."""
         expected = create_gap(report_count, offset)
         self.wait_for_message(expected[-1])
-        attach, *gap = map(json.loads, self.received.splitlines()[:3])
+        attach, identify, *gap = map(json.loads, self.received.splitlines()[:4])
         self.assertEqual((attach["type"], gap), ("attach", expected))
+        self.assertEqual(identify, {**gap[0], "type": "identify", "clock_millis": mock.ANY})
         return str(gap[0]["client_id"])
 
     def grant_new_model(self) -> None:
@@ -138,7 +139,17 @@ class ModelRunnerTest(unittest.TestCase):
         self.agent.close()
         self.assertFalse(self.runner.send_report(report))
         self.accept_connection()
-        self.wait_for_gap(3, offset=0)
+        self.wait_for_gap(3, offset=3)
+
+    def test_reports_have_a_time_once_the_agent_accepts_it(self) -> None:
+        report = HealthReport(1000, working=True)
+        self.runner.send_report(report)
+        self.wait_for_message(report.create_message())
+        self.agent.sendall(b'{"type": "identified"}\n')
+        self.runner.select_model()
+        with mock.patch("koru_agent.connection.get_boot_time_millis", return_value=1234):
+            self.runner.send_report(report)
+        self.wait_for_message({**report.create_message(), "clock_millis": 1234})
 
     def test_gap_keeps_its_offset_until_it_is_confirmed(self) -> None:
         client_ids = set()
@@ -236,7 +247,7 @@ class ModelRunnerTest(unittest.TestCase):
         self.runner.close()
         *messages, gap_id, gap, last_gap_id, detach = self.read_remaining_messages()
         report_count = sum(message["type"] == "report" for message in messages)
-        self.assertEqual([gap_id, gap], create_gap(5000 - report_count, offset=0))
+        self.assertEqual([gap_id, gap], create_gap(5000 - report_count, offset=report_count))
         self.assertEqual(last_gap_id["client_id"], gap_id["client_id"])
         self.assertEqual(detach, {"type": "detach"})
 
@@ -264,7 +275,7 @@ class ModelRunnerTest(unittest.TestCase):
 
     def test_close_leaves_a_gap_for_what_an_exiting_agent_did_not_save(self) -> None:
         (name,) = self.close_with_saved_reports(2)
-        self.assertRegex(name, "^[0-9a-f]{16}-0-1$")
+        self.assertRegex(name, "^[0-9a-f]{16}-2-1$")
 
     def test_first_report_connects(self) -> None:
         runner = ModelRunner(self.directory / "socket", load_model, self.stop_reasons.append)

@@ -143,6 +143,21 @@ public final class Agent {
         collector.addNumberedGap(clientId, offset, reportCount, onDurable);
     }
 
+    /**
+     * Records that reports of an earlier boot may be lost. The gap omits those in the spool, which it could overtake, and the
+     * cluster ignores those that it has stored.
+     */
+    public void submitEarlierGap(long earlierBootId, long firstSequence, long lastSequence, Runnable onDurable) {
+        // The spool is written in order, so it has a prefix of the range, except what the cluster has acknowledged.
+        long offset = Math.max(firstSequence - 1, spool.getLastSequence(earlierBootId));
+        if (offset < lastSequence) {
+            int reportCount = (int) Math.min(lastSequence - offset, SpoolBlock.MAX_GAP_REPORT_COUNT);
+            collector.addNumberedGap(earlierBootId, offset, reportCount, onDurable);
+        } else {
+            spool.saveBlocks(onDurable);
+        }
+    }
+
     /** Runs {@code onDurable} once every submitted report and gap is durable. */
     public void saveReports(Runnable onDurable) {
         collector.closeSummary();

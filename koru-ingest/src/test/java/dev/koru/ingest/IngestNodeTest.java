@@ -26,6 +26,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class IngestNodeTest {
     private IngestCluster cluster;
@@ -63,6 +65,23 @@ class IngestNodeTest {
         cluster.simulation.awaitResult(response, IngestCluster.TIMEOUT);
 
         assertThat(cluster.verifyStoredReports(1)).allMatch(report -> report.getLate());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 9000, false", "1500, 9000, true", "1500, 7000, false"})
+    void countsAShortTimeInTransitTowardTheLateFlag(int transitMillis, int ageMillis, boolean expectedLate) {
+        sendSummary(TestFleet.createSummaryFrame(0, 1, 0));
+        cluster.simulation.getNetwork().partition(List.of("client"), cluster.getAssignedNodes());
+        long sendMillis = cluster.simulation.getTimeMillis();
+        CompletableFuture<IngestResponse> response = cluster.client.send(() -> IngestRequest.newBuilder()
+                .setReportBatch(TestFleet.createReportBatch(TestFleet.createReportFrame(0, 1, 1))
+                        .setGeneration(cluster.controller.view.getStamp().getGeneration())
+                        .setAgeMillis(ageMillis + (int) (cluster.simulation.getTimeMillis() - sendMillis))));
+        cluster.simulation.runFor(Duration.ofMillis(transitMillis));
+        cluster.simulation.getNetwork().heal();
+        cluster.simulation.awaitResult(response, IngestCluster.TIMEOUT);
+
+        assertThat(cluster.verifyStoredReports(1)).allMatch(report -> report.getLate() == expectedLate);
     }
 
     /** The batch waits in the socket of a connection that the client has closed, and arrives before its repetition. */

@@ -13,7 +13,9 @@ import dev.koru.agent.local.Hooks;
 import dev.koru.agent.local.LeaseWatchdog;
 import dev.koru.agent.local.LocalControlProcess;
 import dev.koru.agent.local.ModelChecker;
+import dev.koru.agent.local.ReceiptLedger;
 import dev.koru.agent.local.RequestDispatcher;
+import dev.koru.agent.local.SharedMemoryFile;
 import dev.koru.agent.local.SocketControlProcess;
 import dev.koru.agent.model.ModelDirectory;
 import dev.koru.agent.model.ModelFingerprints;
@@ -55,6 +57,7 @@ public final class AgentDaemon implements Closeable {
     private final EventLoop eventLoop;
     private final Agent agent;
     private final LocalControlProcess control;
+    private final SharedMemoryFile ledgerFile;
     private final ControlSocket socket;
 
     /** Starts the agent of {@code directory}. */
@@ -120,11 +123,16 @@ public final class AgentDaemon implements Closeable {
             describeInstallation(changed);
             backupWorker.execute(() -> startupFiles.backUpCredentials(changed));
         });
-        GapFiles gapFiles = new GapFiles(directory.getGapDirectory(), agent, eventLoop, backupWorker);
+        // With the certificate, a directory that is enrolled anew does not inherit the gaps of another cluster.
+        ledgerFile = SharedMemoryFile.fromKey(directory.root().toRealPath() + " "
+                + credentials.identity().certificate().getSerialNumber());
+        ReceiptLedger ledger = new ReceiptLedger(agent, ledgerFile);
+        eventLoop.execute(ledger::start);
+        GapFiles gapFiles = new GapFiles(directory.getGapDirectory(), agent, ledger, eventLoop, backupWorker);
         socket = ControlSocket.listen(
                 directory.getSocketFile(),
                 eventLoop,
-                new RequestDispatcher(agent, control, gapFiles, renewer::findFailure));
+                new RequestDispatcher(agent, control, ledger, gapFiles, renewer::findFailure));
         gapFiles.start();
         renewer.start(
                 environment,
@@ -139,6 +147,7 @@ public final class AgentDaemon implements Closeable {
     @Override
     public void close() throws IOException {
         try (directoryLock;
+                ledgerFile;
                 environment;
                 socket) {
             socket.beginShutdown();

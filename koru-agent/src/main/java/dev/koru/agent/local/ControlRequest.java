@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = ControlRequest.Loaded.class, name = "loaded"),
     @JsonSubTypes.Type(value = ControlRequest.Running.class, name = "running"),
     @JsonSubTypes.Type(value = ControlRequest.Failed.class, name = "failed"),
+    @JsonSubTypes.Type(value = ControlRequest.Identify.class, name = "identify"),
     @JsonSubTypes.Type(value = ControlRequest.Report.class, name = "report"),
     @JsonSubTypes.Type(value = ControlRequest.GapId.class, name = "gap_id"),
     @JsonSubTypes.Type(value = ControlRequest.Gap.class, name = "gap"),
@@ -50,7 +51,7 @@ public sealed interface ControlRequest {
             return request;
         } catch (InvalidTypeIdException e) {
             throw new IllegalArgumentException(
-                    "expected an object whose type is attach, detach, loaded, safe_point, running, failed, report, gap_id, gap or get_status",
+                    "expected an object whose type is attach, detach, loaded, safe_point, running, failed, identify, report, gap_id, gap or get_status",
                     e);
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException(MappingErrors.describe(e), e);
@@ -118,7 +119,25 @@ public sealed interface ControlRequest {
         }
     }
 
-    /** A health report that ends now. {@code confirm} requests a {@link ControlResponse.Saved}. */
+    /**
+     * Numbers the connection's gaps and its reports with {@code confirm}, and introduces the clock of their times.
+     *
+     * @param clientId random for each run of a client
+     * @param offset the number of that client's earlier reports that were confirmed, also as gaps
+     */
+    record Identify(String clientId, Long offset, Long clockMillis) implements ControlRequest {
+        public Identify {
+            checkNumbering(clientId, offset);
+            Validation.requireRange("clock_millis", clockMillis, 0, 1L << 53);
+        }
+    }
+
+    /**
+     * A health report.
+     *
+     * @param confirm requests a {@link ControlResponse.Saved}
+     * @param clockMillis the end of the interval on the clock of {@link Identify}. Without it, the interval ends now
+     */
     record Report(
             Integer intervalMillis,
             Boolean working,
@@ -128,12 +147,17 @@ public sealed interface ControlRequest {
             int pickFailureCount,
             int pickAttemptCount,
             boolean confirm,
+            @Nullable Long clockMillis,
             @Nullable JsonNode counters,
             @Nullable JsonNode values,
 
             @JsonAnySetter @JsonSetter(nulls = Nulls.AS_EMPTY)
             Map<String, JsonNode> otherFields)
             implements ControlRequest {
+        public Report {
+            Validation.requireRange("clock_millis", clockMillis, 0, 1L << 53);
+        }
+
         /** Omits each invalid metric and unknown field, and passes the reason to {@code onOmitted}. */
         HealthReport toHealthReport(Consumer<String> onOmitted) {
             return new HealthReport(
@@ -153,14 +177,11 @@ public sealed interface ControlRequest {
      * releases refuse a gap that has further fields.
      *
      * @param clientId random for each run of a client
-     * @param offset the number of reports in that client's earlier gaps
+     * @param offset at least the number of reports in that client's earlier gaps
      */
     record GapId(String clientId, long offset) implements ControlRequest {
         public GapId {
-            Validation.require(
-                    clientId != null && clientId.matches("[0-9a-f]{16}"),
-                    "client_id must be 16 lowercase hexadecimal digits");
-            Validation.requireRange("offset", offset, 0, 1L << 47);
+            checkNumbering(clientId, offset);
         }
     }
 
@@ -173,6 +194,13 @@ public sealed interface ControlRequest {
 
     /** Asks for one {@link ControlResponse.Status}. */
     record GetStatus() implements ControlRequest {}
+
+    private static void checkNumbering(@Nullable String clientId, @Nullable Long offset) {
+        Validation.require(
+                clientId != null && clientId.matches("[0-9a-f]{16}"),
+                "client_id must be 16 lowercase hexadecimal digits");
+        Validation.requireRange("offset", offset, 0, 1L << 47);
+    }
 
     private static void checkDigest(@Nullable String digest) {
         if (digest != null && !digest.isEmpty()) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
     @JsonSubTypes.Type(value = ControlResponse.Assignment.class, name = "assignment"),
     @JsonSubTypes.Type(value = ControlResponse.SafeStop.class, name = "safe_stop"),
+    @JsonSubTypes.Type(value = ControlResponse.Identified.class, name = "identified"),
     @JsonSubTypes.Type(value = ControlResponse.Saved.class, name = "saved"),
     @JsonSubTypes.Type(value = ControlResponse.Status.class, name = "status"),
     @JsonSubTypes.Type(value = ControlResponse.Refusal.class, name = "error")
@@ -30,6 +31,9 @@ public sealed interface ControlResponse {
 
     /** Orders the control process to stop the robot. */
     record SafeStop(String reason) implements ControlResponse {}
+
+    /** Answers {@link ControlRequest.Identify}, and so tells the client that its reports may have a time. */
+    record Identified() implements ControlResponse {}
 
     /** The first {@code reportCount} reports of this connection that requested a confirmation are fsynced. */
     record Saved(long reportCount) implements ControlResponse {}

@@ -10,6 +10,7 @@ import java.nio.channels.AsynchronousCloseException;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,7 @@ public final class ControlSocket implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(ControlSocket.class);
     private static final int MAX_CLIENTS = 8;
     private static final int STATUS_TIMEOUT_SECONDS = 20;
+    private static final int PREVIOUS_CONNECTION_TIMEOUT_SECONDS = 5;
 
     private final ServerSocketChannel server;
     private final EventLoop eventLoop;
@@ -34,6 +36,9 @@ public final class ControlSocket implements Closeable {
 
     private final Semaphore clientPermits = new Semaphore(MAX_CLIENTS);
     private final Set<SocketClient> clients = ConcurrentHashMap.newKeySet();
+
+    /** By client id. Each completes when the last request of that client's latest connection has been passed to the event loop. */
+    private final Map<String, CompletableFuture<Boolean>> readCompletions = new ConcurrentHashMap<>();
 
     private ControlSocket(ServerSocketChannel server, EventLoop eventLoop, RequestDispatcher dispatcher) {
         this.server = server;
@@ -104,9 +109,10 @@ public final class ControlSocket implements Closeable {
 
     private void readRequests(SocketClient client) {
         Semaphore requestPermit = new Semaphore(1);
+        CompletableFuture<Boolean> readCompletion = new CompletableFuture<>();
         try {
             for (Optional<byte[]> line = client.readLine(); line.isPresent(); line = client.readLine()) {
-                Runnable task = parseRequest(client, line.get());
+                Runnable task = parseRequest(client, line.get(), readCompletion);
                 requestPermit.acquireUninterruptibly();
                 eventLoop.execute(() -> {
                     requestPermit.release();
@@ -121,6 +127,18 @@ public final class ControlSocket implements Closeable {
             dispatcher.onClientClosed(client);
             client.finishWriting();
         });
+        readCompletions.values().remove(readCompletion);
+        readCompletion.complete(true);
+    }
+
+    /** The gap of a client that has given up on a frozen agent includes the reports that wait in its previous connection. */
+    private void awaitPreviousConnection(String clientId, CompletableFuture<Boolean> readCompletion) {
+        readCompletions.values().remove(readCompletion);
+        CompletableFuture<Boolean> previous = readCompletions.put(clientId, readCompletion);
+        if (previous != null) {
+            previous.completeOnTimeout(false, PREVIOUS_CONNECTION_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .join();
+        }
     }
 
     private void runOnEventLoop(Runnable task) {
@@ -133,10 +151,13 @@ public final class ControlSocket implements Closeable {
     }
 
     /** Returns the task that handles or refuses {@code line} on the event loop. */
-    private Runnable parseRequest(SocketClient client, byte[] line) {
+    private Runnable parseRequest(SocketClient client, byte[] line, CompletableFuture<Boolean> readCompletion) {
         int burstLineCount = client.getBurstLineCount();
         try {
             ControlRequest request = ControlRequest.parse(line);
+            if (request instanceof ControlRequest.Identify identify) {
+                awaitPreviousConnection(identify.clientId(), readCompletion);
+            }
             return () -> {
                 try {
                     dispatcher.handleRequest(client, request, burstLineCount);

@@ -32,12 +32,14 @@ public final class GapFiles {
 
     private final Path directory;
     private final Agent agent;
+    private final ReceiptLedger ledger;
     private final EventLoop eventLoop;
     private final Executor worker;
 
-    public GapFiles(Path directory, Agent agent, EventLoop eventLoop, Executor worker) {
+    public GapFiles(Path directory, Agent agent, ReceiptLedger ledger, EventLoop eventLoop, Executor worker) {
         this.directory = directory;
         this.agent = agent;
+        this.ledger = ledger;
         this.eventLoop = eventLoop;
         this.worker = worker;
     }
@@ -79,11 +81,19 @@ public final class GapFiles {
 
     private void submitGap(Path file) {
         Matcher name = FILE_NAME.matcher(String.valueOf(file.getFileName()));
-        if (name.matches()) {
+        if (!name.matches()) {
+            return;
+        }
+        long offset = Long.parseLong(name.group("offset"));
+        int reportCount = Integer.parseInt(name.group("reportCount"));
+        int missingCount = ledger.countMissingReports(name.group("clientId"), offset, reportCount);
+        if (missingCount == 0) {
+            agent.saveReports(() -> deleteFile(file));
+        } else {
             agent.submitNumberedGap(
                     HexFormat.fromHexDigitsToLong(name.group("clientId")),
-                    Long.parseLong(name.group("offset")),
-                    Integer.parseInt(name.group("reportCount")),
+                    offset + reportCount - missingCount,
+                    missingCount,
                     () -> deleteFile(file));
         }
     }

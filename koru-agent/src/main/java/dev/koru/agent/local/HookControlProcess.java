@@ -201,7 +201,7 @@ public final class HookControlProcess extends LocalControlProcess {
     void handleRequest(SocketClient client, ControlRequest request) {
         if (!(request instanceof ControlRequest.Failed failed)) {
             throw new IllegalArgumentException(
-                    "hooks switch the model, so only report, gap, failed and get_status are accepted");
+                    "hooks switch the model, so only identify, report, gap, failed and get_status are accepted");
         }
         reportFailure(failed.digest());
     }

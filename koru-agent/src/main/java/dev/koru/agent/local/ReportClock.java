@@ -6,9 +6,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Estimates when reports ended. Those that waited in the socket while the agent was frozen get consecutive times from the
- * start of the pause, so that the cluster flags them as late. A client that was suspended together with the agent leaves no
- * such backlog. Confined to the agent's event loop.
+ * Determines when reports ended, so that the cluster flags those as late that waited for the agent. An identified client
+ * states that on its own clock. Other reports that waited in the socket while the agent was frozen get consecutive times from
+ * the start of the pause. A client that was suspended together with the agent leaves no such backlog. Confined to the agent's event loop.
  */
 final class ReportClock {
     private static final Duration TICK_PERIOD = Duration.ofSeconds(1);
@@ -19,6 +19,10 @@ final class ReportClock {
 
     private final EventLoop eventLoop;
     private final Map<SocketClient, Long> endTimesMillis = new HashMap<>();
+
+    /** The agent's clock minus the client's. Time in transit only raises a sample, so each is the lowest so far. */
+    private final Map<SocketClient, Long> clockOffsetsMillis = new HashMap<>();
+
     private long tickMillis;
     private long pauseStartMillis;
     private long pauseEndMillis = Long.MIN_VALUE;
@@ -29,7 +33,23 @@ final class ReportClock {
         eventLoop.scheduleRepeating(TICK_PERIOD, this::detectPause);
     }
 
+    /** Records that {@code client} has just sent {@code clockMillis}, and returns the offset of its clock. */
+    long recordClientTime(SocketClient client, long clockMillis) {
+        return clockOffsetsMillis.merge(client, eventLoop.getTimeMillis() - clockMillis, Math::min);
+    }
+
+    void removeClient(SocketClient client) {
+        clockOffsetsMillis.remove(client);
+    }
+
     /** See {@link SocketClient#getBurstLineCount}. */
+    long findEndMillis(SocketClient client, ControlRequest.Report report, int burstLineCount) {
+        Long clockMillis = report.clockMillis();
+        return clockMillis != null && clockOffsetsMillis.containsKey(client)
+                ? clockMillis + recordClientTime(client, clockMillis)
+                : estimateEndMillis(client, report.intervalMillis(), burstLineCount);
+    }
+
     long estimateEndMillis(SocketClient client, int intervalMillis, int burstLineCount) {
         detectPause();
         if (tickMillis > pauseEndMillis + MIN_PAUSE_MILLIS

@@ -23,20 +23,31 @@ public final class RequestDispatcher {
 
     private final Agent agent;
     private final LocalControlProcess control;
+    private final ReceiptLedger ledger;
     private final GapFiles gapFiles;
     private final Supplier<Optional<String>> daemonProblem;
     private final ReportClock reportClock;
     private final Map<SocketClient, ReportConfirmer> confirmers = new LinkedHashMap<>();
     private final Map<SocketClient, ControlRequest.GapId> nextGapIds = new HashMap<>();
+    private final Map<SocketClient, ClientNumbering> numberings = new HashMap<>();
+    private long durableSequence;
     private boolean shuttingDown;
     private String omission = "";
     private long omissionExpiryMillis = Long.MIN_VALUE;
 
+    /** The connection's next report or gap follows the first {@code offset} reports of an identified client. */
+    private record ClientNumbering(String clientId, long offset) {
+        ClientNumbering addReports(int reportCount) {
+            return new ClientNumbering(clientId, offset + reportCount);
+        }
+    }
+
     /** {@code daemonProblem} adds to the cause in the status. */
     public RequestDispatcher(
-            Agent agent, LocalControlProcess control, GapFiles gapFiles, Supplier<Optional<String>> daemonProblem) {
+            Agent agent, LocalControlProcess control, ReceiptLedger ledger, GapFiles gapFiles, Supplier<Optional<String>> daemonProblem) {
         this.agent = agent;
         this.control = control;
+        this.ledger = ledger;
         this.gapFiles = gapFiles;
         this.daemonProblem = daemonProblem;
         reportClock = new ReportClock(control.eventLoop);
@@ -55,6 +66,8 @@ public final class RequestDispatcher {
         control.onClientClosed(client);
         confirmers.remove(client);
         nextGapIds.remove(client);
+        numberings.remove(client);
+        reportClock.removeClient(client);
     }
 
     /** Throws {@link IllegalArgumentException} to refuse {@code request}. See {@link SocketClient#getBurstLineCount}. */
@@ -62,6 +75,10 @@ public final class RequestDispatcher {
         client.recordRequest(control.eventLoop.getTimeMillis());
         if (request instanceof ControlRequest.Report report) {
             submitReport(client, report, burstLineCount);
+        } else if (request instanceof ControlRequest.Identify identify) {
+            numberings.put(client, new ClientNumbering(identify.clientId(), identify.offset()));
+            reportClock.recordClientTime(client, identify.clockMillis());
+            client.send(new ControlResponse.Identified());
         } else if (request instanceof ControlRequest.GapId gapId) {
             nextGapIds.put(client, gapId);
         } else if (request instanceof ControlRequest.Gap gap) {
@@ -86,6 +103,7 @@ public final class RequestDispatcher {
         if (confirmedReport) {
             recordWarning("a report was refused: " + cause.getMessage());
             control.flushReports();
+            numberReport(client).run();
             agent.submitGap(1);
             requestConfirmation(client, 1);
         }
@@ -94,24 +112,36 @@ public final class RequestDispatcher {
     private void submitReport(SocketClient client, ControlRequest.Report report, int burstLineCount) {
         HealthReport healthReport = report.toHealthReport(this::recordOmission);
         Runnable confirmation = report.confirm() ? () -> requestConfirmation(client, 1) : () -> {};
+        Runnable receipt = report.confirm() ? numberReport(client) : () -> {};
         if (shuttingDown) {
+            receipt.run();
             // A summary after the stop signal would make the silence that follows count as evidence.
             agent.submitBacklog(List.of(healthReport));
             confirmation.run();
         } else {
             control.onReport(healthReport);
-            long endMillis = reportClock.estimateEndMillis(client, healthReport.intervalMillis(), burstLineCount);
+            long endMillis = reportClock.findEndMillis(client, report, burstLineCount);
             control.submitReport(client, healthReport.intervalMillis(), report.confirm(), () -> {
+                receipt.run();
                 agent.submitReport(healthReport, endMillis);
                 confirmation.run();
             });
         }
     }
 
+    /** Returns a task that must run just before the agent is given the report. */
+    private Runnable numberReport(SocketClient client) {
+        ClientNumbering next = numberings.computeIfPresent(client, (key, numbering) -> numbering.addReports(1));
+        return next == null ? () -> {} : () -> ledger.recordReceipt(next.clientId(), next.offset(), 1);
+    }
+
     private void submitGap(SocketClient client, ControlRequest.Gap gap) {
         control.flushReports();
         ControlRequest.GapId gapId = nextGapIds.remove(client);
-        if (gapId == null) {
+        ClientNumbering numbering = numberings.get(client);
+        if (numbering != null) {
+            submitExactGap(client, numbering, gap.reportCount());
+        } else if (gapId == null) {
             agent.submitGap(gap.reportCount());
             requestConfirmation(client, gap.reportCount());
         } else {
@@ -123,6 +153,18 @@ public final class RequestDispatcher {
                             .computeIfAbsent(client, ReportConfirmer::new)
                             .addNumberedGap(gap.reportCount(), agent.getLastSequence()));
         }
+    }
+
+    private void submitExactGap(SocketClient client, ClientNumbering numbering, int reportCount) {
+        numberings.put(client, numbering.addReports(reportCount));
+        int missingCount = ledger.countMissingReports(numbering.clientId(), numbering.offset(), reportCount);
+        if (missingCount > 0) {
+            ledger.recordReceipt(numbering.clientId(), numbering.offset() + reportCount, missingCount);
+            agent.submitGap(missingCount);
+        }
+        requestConfirmation(client, reportCount);
+        // Without a missing report, no write of the spool may follow.
+        confirmReports(durableSequence);
     }
 
     private void requestConfirmation(SocketClient client, int reportCount) {
@@ -141,7 +183,9 @@ public final class RequestDispatcher {
         }
     }
 
-    private void confirmReports(long durableSequence) {
+    private void confirmReports(long sequence) {
+        durableSequence = sequence;
+        ledger.recordDurableSequence(durableSequence);
         confirmers.values().forEach(confirmer -> confirmer.confirmReports(durableSequence));
     }
 

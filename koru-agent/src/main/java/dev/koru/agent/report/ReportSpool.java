@@ -73,6 +73,15 @@ public final class ReportSpool {
         return listBlocks().stream().mapToLong(SpoolBlock::reportCount).sum();
     }
 
+    /** Returns the highest unacknowledged sequence number of a boot, or 0. */
+    public long getLastSequence(long blockBootId) {
+        return listBlocks().stream()
+                .filter(block -> block.bootId() == blockBootId)
+                .mapToLong(block -> block.firstSequence() + block.reportCount() - 1)
+                .max()
+                .orElse(0);
+    }
+
     public void saveBlocks(Runnable onDurable) {
         storage.replaceBlocks(listBlocks(), onDurable);
     }

@@ -149,6 +149,35 @@ class AgentDaemonTest {
     }
 
     @Test
+    void gapOmitsTheReportsOfThePreviousConnectionAndOfThePreviousAgent() throws IOException {
+        String identify = "{\"type\":\"identify\",\"client_id\":\"00000000000000ff\",\"offset\":0,\"clock_millis\":0}";
+        try (SocketChannel second = connect()) {
+            try (SocketChannel first = connect()) {
+                assertThat(exchangeLines(first, identify)).isEqualTo("{\"type\":\"identified\"}");
+                second.write(StandardCharsets.UTF_8.encode(identify + "\n" + GAP + "505}\n"));
+                first.write(StandardCharsets.UTF_8.encode((REPORT + "1,\"confirm\":true}\n").repeat(500)));
+            }
+            awaitConfirmation(second, 505);
+        }
+        daemon.close();
+        daemon = new AgentDaemon(directory);
+        try (SocketChannel third = connect()) {
+            third.write(StandardCharsets.UTF_8.encode(identify + "\n" + GAP + "507}\n"));
+            awaitConfirmation(third, 507);
+        }
+
+        assertThat(ControlSocket.requestStatus(directory.getSocketFile()).unacknowledgedReportCount())
+                .isEqualTo(507);
+    }
+
+    private static void awaitConfirmation(SocketChannel channel, int reportCount) {
+        assertThat(new BufferedReader(Channels.newReader(channel, StandardCharsets.UTF_8))
+                        .lines()
+                        .anyMatch(line -> line.endsWith(":" + reportCount + "}")))
+                .isTrue();
+    }
+
+    @Test
     void spoolsTheGapOfAClientThatClosedWhileNoAgentRan() throws Exception {
         daemon.close();
         Path gapFile = Files.createDirectories(directory.getGapDirectory()).resolve("00000000000000ff-0-7");

@@ -11,7 +11,9 @@ import dev.koru.agent.fencing.SignatureVerifier;
 import dev.koru.agent.local.ControlSocket;
 import dev.koru.agent.local.GapFiles;
 import dev.koru.agent.local.LocalControlProcess;
+import dev.koru.agent.local.ReceiptLedger;
 import dev.koru.agent.local.RequestDispatcher;
+import dev.koru.agent.local.SharedMemoryFile;
 import dev.koru.agent.storage.MemoryStorage;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
@@ -52,9 +54,10 @@ final class ReportSocket implements Closeable {
                         () -> new Agent(eventLoop, environment.getNetwork(), environment.createRandom(), config, ports),
                         eventLoop)
                 .join();
-        GapFiles gapFiles = new GapFiles(directory.resolve("gaps"), agent, eventLoop, Runnable::run);
+        ReceiptLedger ledger = new ReceiptLedger(agent, new SharedMemoryFile(directory.resolve("ledger")));
+        GapFiles gapFiles = new GapFiles(directory.resolve("gaps"), agent, ledger, eventLoop, Runnable::run);
         socket =
-                ControlSocket.listen(path, eventLoop, new RequestDispatcher(agent, control, gapFiles, Optional::empty));
+                ControlSocket.listen(path, eventLoop, new RequestDispatcher(agent, control, ledger, gapFiles, Optional::empty));
     }
 
     /** Returns the number of reports that have got their model. Call it on the event loop. */

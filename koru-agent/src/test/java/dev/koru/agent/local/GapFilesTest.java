@@ -13,7 +13,8 @@ import org.junit.jupiter.api.io.TempDir;
 class GapFilesTest extends SingleRobotFixture {
     @Test
     void secondScanOmitsAFileWhoseReportsAreSavedJustAfterIt(@TempDir Path directory) throws IOException {
-        GapFiles files = new GapFiles(directory, robot.agent, robot.eventLoop, Runnable::run);
+        ReceiptLedger ledger = new ReceiptLedger(robot.agent, new SharedMemoryFile(directory.resolve("ledger")));
+        GapFiles files = new GapFiles(directory, robot.agent, ledger, robot.eventLoop, Runnable::run);
         files.start();
         cluster.runSeconds(1);
         Files.createFile(directory.resolve("00000000000000aa-0-7"));

@@ -1,5 +1,6 @@
 package dev.koru.ingest.replica;
 
+import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.runtime.Connection;
@@ -12,12 +13,15 @@ import java.util.concurrent.CompletableFuture;
 public final class ClientSession implements ConnectionListener<IngestRequest> {
     private static final long MAX_TRANSIT_MILLIS = 3000;
 
+    /** Two clocks drift apart by at most 1 ms in this time: NTP slews each by up to 500 ppm. */
+    private static final long MILLIS_PER_DRIFT_MILLI = 1000;
+
     private final Connection<IngestResponse> connection;
     private final Map<Integer, PartitionHost> hosts;
     private final PauseDetector pauseDetector;
     private final long openMillis;
 
-    /** The lowest difference between a request's arrival time and its send time on the client's clock. */
+    /** The lowest difference between a request's arrival time and its send time on the client's clock, less the possible drift until then. */
     private long minClockOffsetMillis = Long.MAX_VALUE;
 
     /** After a summary batch fails, later ones are dropped, or they would overtake its retransmission. */
@@ -52,7 +56,8 @@ public final class ClientSession implements ConnectionListener<IngestRequest> {
             if (request.hasSummaryBatch()) {
                 handleSummaryBatch(host, request, arrivalMillis);
             } else {
-                host.handleRequest(request, arrivalMillis).thenAccept(response -> sendResponse(request, response));
+                host.handleRequest(addTransitTime(request, transitMillis), arrivalMillis)
+                        .thenAccept(response -> sendResponse(request, response));
             }
         });
     }
@@ -62,15 +67,27 @@ public final class ClientSession implements ConnectionListener<IngestRequest> {
 
     /**
      * Returns how much longer {@code request} was in transit than the fastest one of this connection, or 0 if it has no
-     * send time. Clock drift adds to the result, which costs one reconnection per 3 s of drift.
+     * send time.
      */
     private long measureTransitMillis(IngestRequest request, long arrivalMillis) {
         if (!request.hasSendMillis()) {
             return 0;
         }
-        long clockOffsetMillis = arrivalMillis - request.getSendMillis();
+        long clockOffsetMillis = arrivalMillis - request.getSendMillis() - arrivalMillis / MILLIS_PER_DRIFT_MILLI;
         minClockOffsetMillis = Math.min(minClockOffsetMillis, clockOffsetMillis);
         return clockOffsetMillis - minClockOffsetMillis;
+    }
+
+    /** The age of a report batch decides which of its reports are flagged as late. */
+    private static IngestRequest addTransitTime(IngestRequest request, long transitMillis) {
+        if (!request.hasReportBatch() || transitMillis == 0) {
+            return request;
+        }
+        Batch batch = request.getReportBatch();
+        long ageMillis = Math.min(Integer.MAX_VALUE, Integer.toUnsignedLong(batch.getAgeMillis()) + transitMillis);
+        return request.toBuilder()
+                .setReportBatch(batch.toBuilder().setAgeMillis((int) ageMillis))
+                .build();
     }
 
     /** Responses keep their order: a client disconnects on a refusal, and would miss the earlier acknowledgements. */
