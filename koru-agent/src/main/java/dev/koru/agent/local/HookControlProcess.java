@@ -592,7 +592,7 @@ public final class HookControlProcess extends LocalControlProcess {
                     fallbackDigest,
                     Optional.ofNullable(fallbackDigest).flatMap(fingerprints::findFingerprint),
                     deadlineMillis + WATCHDOG_GRACE_MILLIS,
-                    execution == null ? 0 : execution.getProcessGroupId());
+                    execution == null ? 0 : execution.getProcessId());
             return true;
         } catch (IOException e) {
             LOG.error("Cannot arm the watchdog: {}", e.toString());

@@ -14,16 +14,20 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Starts hooks. Each runs in its own process group, which is killed at the timeout. Confined to the agent's event loop. */
+/** Starts hooks. Each runs under a supervisor process, which kills its process tree at the timeout. Confined to the agent's event loop. */
 public final class HookRunner {
     private static final Logger LOG = LoggerFactory.getLogger(HookRunner.class);
 
     /** The exit code of a hook that could not be started. */
     private static final int NOT_STARTED = -1;
 
+    private static final String PROCESS_NAME = "koru-hook";
+    private static final List<String> SCRIPT_NAMES = List.of("hook-functions.sh", "hook-supervisor.sh");
+
+    /** An agent of release 9eedafde starts a hook with this prefix and the timeout. */
     private static final List<String> TIMEOUT_COMMAND = List.of("timeout", "-s", "KILL");
 
-    /** Identifies a hook after a change of its configuration. A program that inherits the value has another command. */
+    /** Identifies such a hook. A program that inherits the value has another command. */
     private static final String COMMAND_HASH_VARIABLE = "KORU_HOOK_COMMAND_HASH";
 
     /** With these, a program that a hook starts could replace the agent as the unit's main process, or feed its watchdog. */
@@ -53,14 +57,13 @@ public final class HookRunner {
     }
 
     Execution startHook(List<String> command, Map<String, String> variables, Duration timeout, IntConsumer onExit) {
-        List<String> arguments = new ArrayList<>(TIMEOUT_COMMAND);
+        List<String> arguments = new ArrayList<>();
         arguments.add(Long.toString(timeout.toSeconds()));
         arguments.addAll(command);
         Execution execution = new Execution(command.get(0), onExit);
         try {
-            ProcessBuilder builder = createProcessBuilder(arguments, variables);
-            builder.environment().put(COMMAND_HASH_VARIABLE, hashCommand(command));
-            Process process = builder.start();
+            Process process = createProcessBuilder(BashScripts.createCommand(PROCESS_NAME, SCRIPT_NAMES, arguments), variables)
+                    .start();
             execution.process = process;
             process.getOutputStream().close();
             process.onExit().thenRun(() -> execution.finish(process.exitValue(), "exit code " + process.exitValue()));
@@ -74,23 +77,17 @@ public final class HookRunner {
     List<ProcessHandle> findProcesses() {
         return ProcessTrees.findProcesses(
                 workingDirectory,
-                (process, arguments) -> WatchdogProcess.isWatchdog(arguments) || isHook(process, arguments));
+                (process, arguments) -> WatchdogProcess.isWatchdog(arguments) || BashScripts.hasProcessName(arguments, PROCESS_NAME) || isHookOfPreviousRelease(process, arguments));
     }
 
-    /** The hooks of earlier releases lack {@link #COMMAND_HASH_VARIABLE}. */
-    private boolean isHook(ProcessHandle process, List<String> arguments) {
+    private static boolean isHookOfPreviousRelease(ProcessHandle process, List<String> arguments) {
         int prefixSize = TIMEOUT_COMMAND.size();
         if (arguments.size() <= prefixSize + 1
                 || !arguments.subList(0, prefixSize).equals(TIMEOUT_COMMAND)) {
             return false;
         }
         List<String> command = arguments.subList(prefixSize + 1, arguments.size());
-        return List.of(hooks.preload(), hooks.activate(), hooks.safeStop()).contains(command)
-                || ProcessTrees.hasVariable(process, COMMAND_HASH_VARIABLE, hashCommand(command));
-    }
-
-    private static String hashCommand(List<String> command) {
-        return Integer.toHexString(command.hashCode());
+        return ProcessTrees.hasVariable(process, COMMAND_HASH_VARIABLE, Integer.toHexString(command.hashCode()));
     }
 
     Map<String, String> createModelVariables(String digest) {
@@ -123,8 +120,8 @@ public final class HookRunner {
             this.onExit = onExit;
         }
 
-        /** Returns 0 if the hook did not start. */
-        long getProcessGroupId() {
+        /** Returns the id of the hook's supervisor, or 0 if that did not start. */
+        long getProcessId() {
             return process == null ? 0 : process.pid();
         }
 

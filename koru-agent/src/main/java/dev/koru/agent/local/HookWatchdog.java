@@ -20,17 +20,17 @@ final class HookWatchdog {
 
     HookWatchdog(HookRunner hookRunner) {
         this.hookRunner = hookRunner;
-        process = new WatchdogProcess(hookRunner, "hook-watchdog.sh");
+        process = new WatchdogProcess(hookRunner, "hook-functions.sh", "hook-watchdog.sh");
     }
 
     /**
      * Starts or updates the watchdog.
      *
      * @param fingerprint that of the verified fallback, without which the watchdog reads the whole model
-     * @param hookProcessGroupId the running hook, which the watchdog kills first, or 0
+     * @param hookProcessId the running hook, which the watchdog kills first, or 0
      */
     void scheduleRevert(
-            @Nullable String fallbackDigest, Optional<Long> fingerprint, long deadlineMillis, long hookProcessGroupId)
+            @Nullable String fallbackDigest, Optional<Long> fingerprint, long deadlineMillis, long hookProcessId)
             throws IOException {
         if (!Objects.equals(fallbackDigest, armedFallbackDigest)) {
             cancelRevert();
@@ -43,7 +43,7 @@ final class HookWatchdog {
         arguments.addAll(hooks.activate());
         arguments.addAll(hooks.safeStop());
         process.writeLine(
-                deadlineMillis + " " + hookProcessGroupId + " "
+                deadlineMillis + " " + hookProcessId + " "
                         + fingerprint.map(Object::toString).orElse("none"),
                 arguments,
                 hookRunner.createModelVariables(Objects.requireNonNullElse(fallbackDigest, "")));

@@ -2,6 +2,7 @@ package dev.koru.agent.local;
 
 import java.io.File;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A process between the hooks and the agent's standard error, whose reader can stall. Confined to one thread. */
@@ -11,7 +12,7 @@ final class LogRelay {
     /** Returns the relay's input. Starts the relay first, unless it is running. */
     ProcessBuilder.Redirect openInput() throws IOException {
         if (process == null || !process.isAlive()) {
-            process = new ProcessBuilder("bash", "-c", WatchdogProcess.readScript("log-relay.sh"), "koru-log-relay")
+            process = new ProcessBuilder(BashScripts.createCommand("koru-log-relay", List.of("log-relay.sh"), List.of()))
                     .directory(new File("/"))
                     .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                     .redirectError(ProcessBuilder.Redirect.INHERIT)

@@ -1,12 +1,9 @@
 package dev.koru.agent.local;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -15,25 +12,22 @@ final class WatchdogProcess {
     private static final String PROCESS_NAME = "koru-watchdog";
 
     private final HookRunner hookRunner;
-    private final String scriptName;
+    private final List<String> scriptNames;
     private @Nullable Process process;
 
-    WatchdogProcess(HookRunner hookRunner, String scriptName) {
+    WatchdogProcess(HookRunner hookRunner, String... scriptNames) {
         this.hookRunner = hookRunner;
-        this.scriptName = scriptName;
+        this.scriptNames = List.of(scriptNames);
     }
 
     static boolean isWatchdog(List<String> arguments) {
-        return arguments.size() > 3
-                && arguments.get(0).equals("bash")
-                && arguments.get(3).equals(PROCESS_NAME);
+        return BashScripts.hasProcessName(arguments, PROCESS_NAME);
     }
 
     /** Starts the script first, unless it is running. */
     void writeLine(String line, List<String> arguments, Map<String, String> variables) throws IOException {
         if (process == null || !process.isAlive()) {
-            List<String> command = new ArrayList<>(List.of("bash", "-c", readScript(scriptName), PROCESS_NAME));
-            command.addAll(arguments);
+            List<String> command = BashScripts.createCommand(PROCESS_NAME, scriptNames, arguments);
             process = hookRunner.createProcessBuilder(command, variables).start();
         }
         process.getOutputStream().write((line + "\n").getBytes(StandardCharsets.UTF_8));
@@ -64,12 +58,6 @@ final class WatchdogProcess {
             // Closes the pipe.
             process.destroyForcibly();
             process = null;
-        }
-    }
-
-    static String readScript(String scriptName) throws IOException {
-        try (InputStream input = Objects.requireNonNull(WatchdogProcess.class.getResourceAsStream(scriptName))) {
-            return new String(input.readAllBytes(), StandardCharsets.UTF_8);
         }
     }
 }

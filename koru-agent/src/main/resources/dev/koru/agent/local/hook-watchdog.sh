@@ -1,10 +1,8 @@
 #!/usr/bin/env bash
 # Reverts to KORU_MODEL_DIGEST when standard input closes or the latest deadline passes.
 # Arguments: TIMEOUT_SECONDS ACTIVATE_ARGUMENT_COUNT ACTIVATE_ARGUMENT... SAFE_STOP_ARGUMENT...
-# Input lines: DEADLINE_MILLIS (CLOCK_BOOTTIME) HOOK_PROCESS_GROUP_ID (0 if no hook runs) FINGERPRINT (or "none")
+# Input lines: DEADLINE_MILLIS (CLOCK_BOOTTIME) HOOK_PROCESS_ID (0 if no hook runs) FINGERPRINT (or "none")
 
-# A service manager or a terminal signals the whole group, and the revert must outlive the agent.
-trap '' TERM INT HUP
 shopt -s globstar dotglob nullglob
 
 timeout_seconds=$1
@@ -13,15 +11,15 @@ safe_stop=("${@:$2+3}")
 
 wait_for_agent_failure() {
   local uptime fragment line=
-  read -r deadline_millis hook_group_id fingerprint || return
+  read -r deadline_millis hook_process_id fingerprint || return
   # A line that was written before the deadline counts, however late this process runs.
   while read -r uptime _ </proc/uptime && { ((10#${uptime/./}0 < deadline_millis)) || read -r -t 0; }; do
     if IFS= read -r -t 0.2 fragment; then
       line+=$fragment
       deadline_millis=${line%% *}
       fingerprint=${line##* }
-      hook_group_id=${line#* }
-      hook_group_id=${hook_group_id% *}
+      hook_process_id=${line#* }
+      hook_process_id=${hook_process_id% *}
       line=
     elif (($? > 128)); then
       line+=$fragment
@@ -31,25 +29,10 @@ wait_for_agent_failure() {
   done
 }
 
-# The hook has its own process group. It and its programs must not inherit the ignored signals.
-run_hook() (
-  set -m
-  (
-    trap - TERM INT HUP
-    exec "$@"
-  ) </dev/null &
-  hook_id=$!
-  { sleep "$timeout_seconds" && kill -KILL -- "-$hook_id"; } &
-  timer_id=$!
-  set +m
-  trap 'disown -a; kill -KILL -- "-$timer_id" 2>/dev/null' EXIT
-  wait "$hook_id"
-)
-
 # A service manager can signal every process, including the hook. That is no failure of the model.
 activate_model() {
   for _ in 1 2 3; do
-    run_hook "${activate[@]}"
+    run_hook "$timeout_seconds" "${activate[@]}"
     case $? in
       0) return 0 ;;
       129 | 130 | 143) ;;
@@ -61,10 +44,11 @@ activate_model() {
 
 # As in ModelFingerprints. Reading the content of a large model would exceed the lease.
 is_model_unchanged() {
-  local field sum=0
-  for field in $(stat -c '%i %s %.9Z' -- "$KORU_MODEL_PATH" "$KORU_MODEL_PATH"/**/*); do
-    ((sum += 10#${field//[^0-9]/}))
-  done
+  local inode size seconds time_of_day sum=0
+  # Not every "stat" accepts a precision for %Z, so the nanoseconds come from %z.
+  while read -r inode size seconds _ time_of_day _; do
+    ((sum += inode + size + seconds * 1000000000 + 10#${time_of_day#*.}))
+  done < <(stat -c '%i %s %Z %z' -- "$KORU_MODEL_PATH" "$KORU_MODEL_PATH"/**/*)
   [[ $sum == "$fingerprint" ]]
 }
 
@@ -77,13 +61,13 @@ is_model_intact() {
 }
 
 wait_for_agent_failure
-if ((hook_group_id > 1)); then
-  kill -KILL -- "-$hook_group_id" 2>/dev/null
+if ((hook_process_id > 1)); then
+  kill_tree "$hook_process_id"
 fi
 if [[ -n $KORU_MODEL_DIGEST ]] && { is_model_unchanged || is_model_intact; } && activate_model; then
   exit
 fi
 for delay_seconds in 2 2 0; do
-  KORU_REASON="the agent failed and the revert did not succeed" run_hook "${safe_stop[@]}" && exit
+  KORU_REASON="the agent failed and the revert did not succeed" run_hook "$timeout_seconds" "${safe_stop[@]}" && exit
   sleep "$delay_seconds"
 done

@@ -106,6 +106,39 @@ class AgentProcessTest {
     }
 
     @Test
+    void hookInheritsNoIgnoredSignal() throws Exception {
+        configureHook("grep SigIgn /proc/self/status > signals; touch activated");
+
+        // The agent finds this "timeout" first. Like the one of uutils, it restores no signal.
+        startAgent(
+                Map.of(),
+                "cd '" + directory.root() + "'; echo 'shift 3; exec \"$@\"' > timeout; chmod +x timeout;"
+                        + " PATH=$PWD:$PATH; trap '' HUP INT;");
+
+        waitForFile("activated");
+        String ignoredMask = Files.readString(directory.root().resolve("signals")).strip();
+        assertThat(ignoredMask).endsWith("0000");
+    }
+
+    @Test
+    void readerThatPausesBrieflyGetsAllOutputOfAHook() throws Exception {
+        configureHook("seq -f ~%g 200000 >&2; echo end-of-output >&2");
+        startAgent(Map.of(), "");
+
+        // The agent's own lines can split a line of the hook, so this counts the occurrences of a single character.
+        BufferedReader log = agent.errorReader(StandardCharsets.UTF_8);
+        int lineCount = 0;
+        for (String line = log.readLine(); !line.contains("of-output"); line = log.readLine()) {
+            lineCount += (int) line.chars().filter(character -> character == '~').count();
+            if (lineCount % 10_000 == 1) {
+ Thread.sleep(200);
+ }
+        }
+
+        assertThat(lineCount).isEqualTo(200_000);
+    }
+
+    @Test
     void programThatAHookStartedLogsAfterTheAgentHasDied() throws Exception {
         configureHook("(until [ -e release ]; do sleep 0.05; done; echo last line >&2) & touch activated");
         startAgent(Map.of(), "exec 2>'" + directory.root().resolve("log") + "';");

@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
 class HookRunnerTest {
@@ -45,10 +47,31 @@ class HookRunnerTest {
             }
 
             assertThat(createRunner(directory).findProcesses())
+                    .allMatch(process -> process.info().command().orElseThrow().endsWith("bash"))
                     .extracting(ProcessHandle::pid)
-                    .containsExactly(hook.getProcessGroupId());
+                    .contains(hook.getProcessId());
         } finally {
             hook.cancel();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%s & wait", "(%s &); sleep 600", "setsid %s & wait", "set -m; %s & kill -STOP $$"})
+    @Timeout(60)
+    void timeoutKillsEveryProgramOfTheHook(String script, @TempDir Path directory) throws Exception {
+        HookRunner.Execution hook = createRunner(directory)
+                .startHook(
+                        List.of("bash", "-c", script.formatted("sh -c 'echo $$ > program; exec sleep 600'")),
+                        Map.of(),
+                        Duration.ofSeconds(2),
+                        exitCode -> {});
+        ProcessHandle.of(hook.getProcessId()).orElseThrow().onExit().get();
+
+        Path programState = Path.of(
+                "/proc", Files.readString(directory.resolve("program")).strip(), "cwd");
+        // A zombie has no working directory.
+        while (Files.exists(programState)) {
+            Thread.sleep(10);
         }
     }
 

@@ -2,12 +2,14 @@ package dev.koru.agent.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.agent.model.ModelFingerprints;
 import dev.koru.protocol.ModelDigests;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -20,6 +22,21 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HookWatchdogTest {
     @TempDir
     Path directory;
+
+    @Test
+    void trustsTheFingerprintOfTheAgentWithoutReadingTheModel(@TempDir Path modelDirectory) throws Exception {
+        String digest = "a".repeat(64);
+        Files.writeString(Files.createDirectories(modelDirectory.resolve(digest + "/a b")).resolve(".weights"), "old");
+        ModelFingerprints fingerprints = new ModelFingerprints(modelDirectory, Runnable::run, null);
+        fingerprints.verifyModel(digest, () -> true);
+        Hooks hooks = new Hooks(List.of(), List.of("touch", "activated"), List.of("touch", "stopped"), 20);
+        HookWatchdog watchdog = new HookWatchdog(new HookRunner(null, hooks, directory, modelDirectory));
+
+        watchdog.scheduleRevert(digest, fingerprints.findFingerprint(digest), Long.MAX_VALUE, 0);
+        watchdog.startRevert().get();
+
+        assertThat(directory.toFile().list()).containsExactly("activated");
+    }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """

@@ -10,6 +10,8 @@ import java.net.Proxy;
 import java.net.ProxySelector;
 import java.net.SocketAddress;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,14 @@ public final class EnvironmentProxySelector extends ProxySelector {
 
     public Authenticator getAuthenticator() {
         return authenticator;
+    }
+
+    /** Returns the value of {@code Proxy-Authorization} for {@code url}, if its proxy has credentials. */
+    public Optional<String> findAuthorization(URI url) {
+        return findProxy(url)
+                .map(HttpProxy::credentials)
+                .map(credentials -> credentials.getUserName() + ":" + String.valueOf(credentials.getPassword()))
+                .map(pair -> "Basic " + Base64.getEncoder().encodeToString(pair.getBytes(StandardCharsets.UTF_8)));
     }
 
     @Override

@@ -32,14 +32,15 @@ final class WebhookSender {
     private static final Duration BODY_TIMEOUT = Duration.ofSeconds(1);
     private static final String ALGORITHM = "HmacSHA256";
 
+    private final EnvironmentProxySelector proxies;
     private final HttpClient client;
 
     WebhookSender(ProxySettings proxySettings) {
-        EnvironmentProxySelector proxies = new EnvironmentProxySelector(proxySettings);
+        proxies = new EnvironmentProxySelector(proxySettings);
+        // With an Authenticator, the JDK would replace the statuses 401 and 407 with exceptions that name neither.
         client = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
                 .proxy(proxies)
-                .authenticator(proxies.getAuthenticator())
                 .build();
     }
 
@@ -61,16 +62,17 @@ final class WebhookSender {
     /** Returns a future that succeeds if a 2xx status arrives within the timeout, whatever follows that status. */
     private CompletableFuture<Void> postBody(WebhookSpec webhook, byte[] body) {
         String timestamp = Long.toString(Instant.now().getEpochSecond());
-        HttpRequest request = HttpRequest.newBuilder(webhook.url())
+        HttpRequest.Builder request = HttpRequest.newBuilder(webhook.url())
                 .timeout(TIMEOUT)
                 .header("Content-Type", "application/json")
                 .header("Koru-Timestamp", timestamp)
                 .header("Koru-Signature", "v1=" + computeSignature(webhook.secret(), timestamp, body))
-                .POST(HttpRequest.BodyPublishers.ofByteArray(body))
-                .build();
+                .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+        // The JDK sends this header with CONNECT, and not through the tunnel.
+        proxies.findAuthorization(webhook.url()).ifPresent(value -> request.header("Proxy-Authorization", value));
         AtomicInteger receivedStatus = new AtomicInteger();
         CompletableFuture<Integer> status = new CompletableFuture<>();
-        CompletableFuture<HttpResponse<Void>> exchange = client.sendAsync(request, headers -> {
+        CompletableFuture<HttpResponse<Void>> exchange = client.sendAsync(request.build(), headers -> {
             // Reading a short body lets the connection be reused.
             status.completeOnTimeout(headers.statusCode(), BODY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
             receivedStatus.set(headers.statusCode());
@@ -99,7 +101,8 @@ final class WebhookSender {
 
     private static void checkStatus(int statusCode) {
         if (statusCode / 100 != 2) {
-            throw new CompletionException(new IOException("the receiver answered with HTTP status " + statusCode));
+            String party = statusCode == HttpURLConnection.HTTP_PROXY_AUTH ? "the proxy" : "the receiver";
+            throw new CompletionException(new IOException(party + " answered with HTTP status " + statusCode));
         }
     }
 

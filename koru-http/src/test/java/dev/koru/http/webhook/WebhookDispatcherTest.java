@@ -15,7 +15,9 @@ import dev.koru.api.webhook.WebhookSource;
 import dev.koru.api.webhook.WebhookSpec;
 import dev.koru.http.StubNode;
 import dev.koru.runtime.ProxySettings;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -236,6 +238,47 @@ class WebhookDispatcherTest {
                                 .getBytes(UTF_8));
 
                 assertThat(accepted.get()).isEqualTo(expectedAccepted);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            http  | false | 401 | WWW-Authenticate: Basic realm="a"   | the receiver
+            http  | false | 401 | Server: without-challenge           | the receiver
+            http  | true  | 401 | WWW-Authenticate: Basic realm="a"   | the receiver
+            http  | true  | 407 | Proxy-Authenticate: Basic realm="a" | the proxy
+            https | true  | 407 | Proxy-Authenticate: Basic realm="a" | the proxy
+            https | true  | 407 | Server: without-challenge           | the proxy
+            """)
+    void refusalNamesItsStatusAndItsSender(
+            String scheme, boolean proxied, int status, String header, String expectedParty) throws Exception {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            String address = "127.0.0.1:" + listener.getLocalPort();
+            URI url = URI.create(scheme + "://" + (proxied ? "receiver.invalid" : address));
+            CompletableFuture<Void> sent = new WebhookSender(
+                            new ProxySettings(proxied ? Map.of("all_proxy", "user:secret@" + address) : Map.of()))
+                    .sendEvents(
+                            new WebhookSpec("raw", url, SECRET),
+                            List.of(WebhookEvent.createTest(new WebhookSource("test", null), "admin")),
+                            index -> {});
+            try (Socket connection = listener.accept()) {
+                List<String> requestHeaders = new BufferedReader(new InputStreamReader(connection.getInputStream(), UTF_8))
+                        .lines()
+                        .takeWhile(line -> !line.isEmpty())
+                        .toList();
+                connection
+                        .getOutputStream()
+                        .write("HTTP/1.1 %d X\r\n%s\r\nContent-Length: 0\r\n\r\n"
+                                .formatted(status, header)
+                                .getBytes(UTF_8));
+
+                assertThat(sent)
+                        .failsWithin(Duration.ofSeconds(30))
+                        .withThrowableThat()
+                        .withMessageContaining(expectedParty + " answered with HTTP status " + status);
+                assertThat(requestHeaders.contains("Proxy-Authorization: Basic dXNlcjpzZWNyZXQ="))
+                        .isEqualTo(proxied);
             }
         }
     }

@@ -1,0 +1,25 @@
+# With uutils, the child of a timed-out hook activated a rolled-back model
+
+**Found by** a model tester of the public part.
+
+**Cause.** The agent started each hook through `timeout -s KILL`. GNU's kills the process group, and that of uutils, Ubuntu's default since 25.10, only its direct child. Neither
+killed a descendant in another group, and nor did the watchdog.
+
+**Fix.** A Bash supervisor runs each hook, with the function that the watchdog also uses. It waits with `read -t`, and then stops and kills the hook's descendants and process groups,
+which it finds in `/proc`. It has its own process group, so it outlives a kill of the agent's. A timer in the agent would not run while that is frozen or dead.
+
+The agent's other uses of coreutils, checked with uutils 0.0.17:
+
+| Use | Result |
+|---|---|
+| `stat -c %.9Z` | uutils omits the fraction, so the watchdog read the whole model before every revert. It now takes the fraction from `%z` |
+| `timeout` and `cat` in the log relay | [Replaced](log-relay-loses-lines.md) |
+| `sha256sum`, `sleep`; the launchers' `readlink`, `dirname`, `sort` and `head` | No difference |
+
+**Ignored signals.** Under `nohup`, the watchdog's hooks ignored SIGHUP. GNU's `timeout` had hidden that for the others. Neither the JVM nor a shell can restore a signal that was
+ignored at its start. An interactive Bash restores SIGHUP alone, but competes for the terminal, and JNA needs a writable directory for its library. Hooks now start through
+`env --default-signal`. Where `env` lacks that option (GNU before 8.31, uutils 0.0.17), they inherit what the agent ignores, which under systemd is nothing.
+
+**Test.** `HookRunnerTest.timeoutKillsEveryProgramOfTheHook`, `AgentProcessTest.hookInheritsNoIgnoredSignal`, and `HookWatchdogTest`. `.ci/checks/uutils` repeats them with uutils.
+
+**Cost.** Three Bash processes for each running hook, instead of one `timeout`.

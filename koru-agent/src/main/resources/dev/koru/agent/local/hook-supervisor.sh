@@ -1,0 +1,8 @@
+#!/usr/bin/env bash
+# Runs one hook, and enforces its timeout even if the agent's process group is killed or stopped.
+# Arguments: TIMEOUT_SECONDS COMMAND...
+
+set -m
+run_hook "$@" &
+set +m
+wait "$!"
