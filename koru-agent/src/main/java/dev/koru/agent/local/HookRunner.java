@@ -62,7 +62,8 @@ public final class HookRunner {
         arguments.addAll(command);
         Execution execution = new Execution(command.get(0), onExit);
         try {
-            Process process = createProcessBuilder(BashScripts.createCommand(PROCESS_NAME, SCRIPT_NAMES, arguments), variables)
+            Process process = createProcessBuilder(
+                            BashScripts.createCommand(PROCESS_NAME, SCRIPT_NAMES, arguments), variables)
                     .start();
             execution.process = process;
             process.getOutputStream().close();
@@ -77,7 +78,9 @@ public final class HookRunner {
     List<ProcessHandle> findProcesses() {
         return ProcessTrees.findProcesses(
                 workingDirectory,
-                (process, arguments) -> WatchdogProcess.isWatchdog(arguments) || BashScripts.hasProcessName(arguments, PROCESS_NAME) || isHookOfPreviousRelease(process, arguments));
+                (process, arguments) -> WatchdogProcess.isWatchdog(arguments)
+                        || BashScripts.hasProcessName(arguments, PROCESS_NAME)
+                        || isHookOfPreviousRelease(process, arguments));
     }
 
     private static boolean isHookOfPreviousRelease(ProcessHandle process, List<String> arguments) {

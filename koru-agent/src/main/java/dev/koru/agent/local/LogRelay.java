@@ -12,7 +12,8 @@ final class LogRelay {
     /** Returns the relay's input. Starts the relay first, unless it is running. */
     ProcessBuilder.Redirect openInput() throws IOException {
         if (process == null || !process.isAlive()) {
-            process = new ProcessBuilder(BashScripts.createCommand("koru-log-relay", List.of("log-relay.sh"), List.of()))
+            process = new ProcessBuilder(
+                            BashScripts.createCommand("koru-log-relay", List.of("log-relay.sh"), List.of()))
                     .directory(new File("/"))
                     .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                     .redirectError(ProcessBuilder.Redirect.INHERIT)

@@ -44,7 +44,11 @@ public final class RequestDispatcher {
 
     /** {@code daemonProblem} adds to the cause in the status. */
     public RequestDispatcher(
-            Agent agent, LocalControlProcess control, ReceiptLedger ledger, GapFiles gapFiles, Supplier<Optional<String>> daemonProblem) {
+            Agent agent,
+            LocalControlProcess control,
+            ReceiptLedger ledger,
+            GapFiles gapFiles,
+            Supplier<Optional<String>> daemonProblem) {
         this.agent = agent;
         this.control = control;
         this.ledger = ledger;

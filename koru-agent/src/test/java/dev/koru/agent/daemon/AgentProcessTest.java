@@ -116,7 +116,8 @@ class AgentProcessTest {
                         + " PATH=$PWD:$PATH; trap '' HUP INT;");
 
         waitForFile("activated");
-        String ignoredMask = Files.readString(directory.root().resolve("signals")).strip();
+        String ignoredMask =
+                Files.readString(directory.root().resolve("signals")).strip();
         assertThat(ignoredMask).endsWith("0000");
     }
 
@@ -129,10 +130,11 @@ class AgentProcessTest {
         BufferedReader log = agent.errorReader(StandardCharsets.UTF_8);
         int lineCount = 0;
         for (String line = log.readLine(); !line.contains("of-output"); line = log.readLine()) {
-            lineCount += (int) line.chars().filter(character -> character == '~').count();
+            lineCount +=
+                    (int) line.chars().filter(character -> character == '~').count();
             if (lineCount % 10_000 == 1) {
- Thread.sleep(200);
- }
+                Thread.sleep(200);
+            }
         }
 
         assertThat(lineCount).isEqualTo(200_000);

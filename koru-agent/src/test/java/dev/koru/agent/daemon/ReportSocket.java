@@ -56,8 +56,8 @@ final class ReportSocket implements Closeable {
                 .join();
         ReceiptLedger ledger = new ReceiptLedger(agent, new SharedMemoryFile(directory.resolve("ledger")));
         GapFiles gapFiles = new GapFiles(directory.resolve("gaps"), agent, ledger, eventLoop, Runnable::run);
-        socket =
-                ControlSocket.listen(path, eventLoop, new RequestDispatcher(agent, control, ledger, gapFiles, Optional::empty));
+        socket = ControlSocket.listen(
+                path, eventLoop, new RequestDispatcher(agent, control, ledger, gapFiles, Optional::empty));
     }
 
     /** Returns the number of reports that have got their model. Call it on the event loop. */

@@ -67,8 +67,8 @@ class HookRunnerTest {
                         exitCode -> {});
         ProcessHandle.of(hook.getProcessId()).orElseThrow().onExit().get();
 
-        Path programState = Path.of(
-                "/proc", Files.readString(directory.resolve("program")).strip(), "cwd");
+        Path programState =
+                Path.of("/proc", Files.readString(directory.resolve("program")).strip(), "cwd");
         // A zombie has no working directory.
         while (Files.exists(programState)) {
             Thread.sleep(10);

@@ -26,7 +26,8 @@ class HookWatchdogTest {
     @Test
     void trustsTheFingerprintOfTheAgentWithoutReadingTheModel(@TempDir Path modelDirectory) throws Exception {
         String digest = "a".repeat(64);
-        Files.writeString(Files.createDirectories(modelDirectory.resolve(digest + "/a b")).resolve(".weights"), "old");
+        Files.writeString(
+                Files.createDirectories(modelDirectory.resolve(digest + "/a b")).resolve(".weights"), "old");
         ModelFingerprints fingerprints = new ModelFingerprints(modelDirectory, Runnable::run, null);
         fingerprints.verifyModel(digest, () -> true);
         Hooks hooks = new Hooks(List.of(), List.of("touch", "activated"), List.of("touch", "stopped"), 20);

@@ -150,7 +150,8 @@ class IdentifiedClientTest {
         });
         ReceiptLedger ledger = new ReceiptLedger(robot.agent, ledgerFile);
         ledger.start();
-        GapFiles gapFiles = new GapFiles(directory.resolve("gaps"), robot.agent, ledger, robot.eventLoop, Runnable::run);
+        GapFiles gapFiles =
+                new GapFiles(directory.resolve("gaps"), robot.agent, ledger, robot.eventLoop, Runnable::run);
         gapFiles.start();
         dispatcher = new RequestDispatcher(robot.agent, control, ledger, gapFiles, Optional::empty);
         dispatcher.start();
@@ -185,7 +186,8 @@ class IdentifiedClientTest {
 
         void sendReport(long endMillis, boolean hasEvent) {
             sentCount++;
-            sendRequest(ControlRequest.parse("""
+            sendRequest(ControlRequest.parse(
+                    """
                     {"type": "report", "confirm": true, "working": true, "interval_millis": 200, "takeover_count": %d,
                      "clock_millis": %d}""".formatted(hasEvent ? 1 : 0, endMillis).getBytes(StandardCharsets.UTF_8)));
         }

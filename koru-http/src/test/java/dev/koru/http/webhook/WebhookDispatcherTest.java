@@ -263,7 +263,8 @@ class WebhookDispatcherTest {
                             List.of(WebhookEvent.createTest(new WebhookSource("test", null), "admin")),
                             index -> {});
             try (Socket connection = listener.accept()) {
-                List<String> requestHeaders = new BufferedReader(new InputStreamReader(connection.getInputStream(), UTF_8))
+                List<String> requestHeaders = new BufferedReader(
+                                new InputStreamReader(connection.getInputStream(), UTF_8))
                         .lines()
                         .takeWhile(line -> !line.isEmpty())
                         .toList();
