@@ -127,15 +127,15 @@ public final class ControlSocket implements Closeable {
             dispatcher.onClientClosed(client);
             client.finishWriting();
         });
-        readCompletions.values().remove(readCompletion);
         readCompletion.complete(true);
+        readCompletions.values().removeIf(CompletableFuture::isDone);
     }
 
     /** The gap of a client that has given up on a frozen agent includes the reports that wait in its previous connection. */
+    @SuppressWarnings("ReferenceEquality")
     private void awaitPreviousConnection(String clientId, CompletableFuture<Boolean> readCompletion) {
-        readCompletions.values().remove(readCompletion);
         CompletableFuture<Boolean> previous = readCompletions.put(clientId, readCompletion);
-        if (previous != null) {
+        if (previous != null && previous != readCompletion) {
             previous.completeOnTimeout(false, PREVIOUS_CONNECTION_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                     .join();
         }
