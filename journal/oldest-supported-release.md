@@ -38,4 +38,5 @@ of 9eedafde can still hold entries of level 1.
 | Version 1 of the control socket | Also documented |
 | Summaries that name no reports | The same, and old logs have them |
 | Stable ids that are indexes | Every cohort that 0.1.0 created has one |
+| `DesiredState.reverted` | It served agents of 0.1.0 only, and I deleted it at first. But a returned view in an old log has it, and an unknown field halts a replica. It also separates states, whose indexes must agree between releases |
 | `PostedIncidentQueue` | Snapshots and entries of level 2 need it |

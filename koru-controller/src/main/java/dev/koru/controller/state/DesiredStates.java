@@ -128,7 +128,7 @@ public final class DesiredStates {
         boolean probed = promoted != null && promoted.arm != Arm.PROMOTED;
         Lineage saved = state.getLineages().getLineages(inputs.lineageIndex);
         Lineage lineage = probed ? Lineages.demoteKnownGood(saved) : saved;
-        DesiredState.Builder desired = describeLineage(state, lineage);
+        DesiredState.Builder desired = describeLineage(state, lineage).setReverted(!probed && saved.getReverted());
         if (promoted != null) {
             desired.setWatched(Rollouts.isWatched(state.getRollouts(promoted.rolloutIndex)))
                     .setFrozen(promoted.frozen && !lineage.getReverted());

@@ -86,6 +86,17 @@ class UpgradesTest {
     }
 
     @Test
+    void viewMarksARevertedCohortAsThePreviousReleaseDoes() {
+        StateFixture earlier = new StateFixture(FeatureLevels.SIXTH);
+        earlier.promoteModel("release", "v2");
+
+        earlier.rollBack("release", 0);
+
+        assertThat(earlier.getDesiredState(0).getReverted()).isTrue();
+        assertThat(earlier.getDesiredState(1).getReverted()).isFalse();
+    }
+
+    @Test
     void commandOfLaterReleaseIsNeitherAppliedNorRejected() {
         UnknownFieldSet unknown = UnknownFieldSet.newBuilder()
                 .addField(999, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
