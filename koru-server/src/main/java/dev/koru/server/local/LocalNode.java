@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -23,16 +24,22 @@ public record LocalNode(NodeSpec spec, NodeDirectoryLayout layout) {
 
     /** Starts the process unless it is running. Fails if a process that was started otherwise uses the data directory. */
     public void start() throws IOException {
+        start(Map.of());
+    }
+
+    /** Like {@link #start()}, with further environment variables. */
+    public void start(Map<String, String> environment) throws IOException {
         if (findProcess().isEmpty()) {
             LocalDisk.open(layout.getDataDirectory()).lock().close();
-            Process process = KoruLauncher.createProcess(List.of(
+            ProcessBuilder builder = KoruLauncher.createProcess(List.of(
                             "server",
                             DIRECTORY_OPTION,
                             layout.root().toRealPath().toString()))
                     .redirectErrorStream(true)
                     .redirectOutput(
-                            ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
-                    .start();
+                            ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
+            builder.environment().putAll(environment);
+            Process process = builder.start();
             Files.writeString(getPidFile(), Long.toString(process.pid()));
             waitUntil(() -> findProcess().isPresent() || !process.isAlive());
         }

@@ -17,6 +17,7 @@ import dev.koru.protocol.wire.ReportQuery;
 import dev.koru.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -101,6 +102,15 @@ public final class ClusterProbe {
     public boolean isPartitionLeader(String nodeName) {
         return partitions.stream()
                 .anyMatch(partition -> partition.getLeaderName().equals(nodeName));
+    }
+
+    /** Returns the last known replicas of a partition, with its leader first. */
+    public List<String> listReplicaNames(int partitionId) {
+        PartitionStatus partition = partitions.get(partitionId);
+        return partition.getReplicasList().stream()
+                .map(ReplicaStatus::getNodeName)
+                .sorted(Comparator.comparing(name -> !name.equals(partition.getLeaderName())))
+                .toList();
     }
 
     /** Seals the open segments, and returns the segment bytes per report and replica, or null if there is no report. */

@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,14 +36,13 @@ public final class LinkProxy implements Closeable {
 
     /** Configures the stopped {@code nodes} to dial each other through proxies. */
     public void interpose(List<LocalNode> nodes) throws IOException {
+        int linkCount = nodes.size() * (nodes.size() - 1);
+        Iterator<Integer> basePorts = reservePorts(linkCount).iterator();
         for (LocalNode source : nodes) {
             List<NodeAddress> overrides = new ArrayList<>();
             for (LocalNode target : nodes) {
                 if (!target.equals(source)) {
-                    overrides.add(createRoute(
-                            source.spec().name(),
-                            target.getAddress(),
-                            FreePorts.findBasePorts(1).get(0)));
+                    overrides.add(createRoute(source.spec().name(), target.getAddress(), basePorts.next()));
                 }
             }
             source.layout().writeConfig(source.layout().readConfig().withAddressOverrides(overrides));
@@ -75,6 +75,16 @@ public final class LinkProxy implements Closeable {
         for (Closeable socket : sockets) {
             socket.close();
         }
+    }
+
+    private static List<Integer> reservePorts(int linkCount) throws IOException {
+        List<Integer> basePorts = FreePorts.findBasePorts(linkCount);
+        if (basePorts.size() < linkCount) {
+            throw new IOException(
+                    "the proxies between the nodes need %d blocks of %d ports, but KORU_PORT_RANGE has only %d free"
+                            .formatted(linkCount, Port.COUNT, basePorts.size()));
+        }
+        return basePorts;
     }
 
     private synchronized void removeRule(Predicate<Flow> rule) {

@@ -41,9 +41,11 @@ public final class NodeFaults {
             Set.of(Action.Kind.PARTITION, Action.Kind.FLAP, Action.Kind.RANDOM_FAULTS);
 
     private static final Duration OLD_DISK_AGE = Duration.ofSeconds(5);
+    private static final Duration STALL_DELAY = Duration.ofDays(365);
     private static final long MAX_FLAP_MILLIS = 2_000;
 
     private final LocalCluster cluster;
+    private final NodeStarter starter;
     private final LinkProxy proxy;
     private final ClusterProbe probe;
     private final RunClock clock;
@@ -52,8 +54,10 @@ public final class NodeFaults {
     /** The nodes that a fault has killed and not yet restarted. */
     private final Set<String> killedNames = ConcurrentHashMap.newKeySet();
 
-    public NodeFaults(LocalCluster cluster, LinkProxy proxy, ClusterProbe probe, RunClock clock) throws IOException {
+    public NodeFaults(LocalCluster cluster, NodeStarter starter, LinkProxy proxy, ClusterProbe probe, RunClock clock)
+            throws IOException {
         this.cluster = cluster;
+        this.starter = starter;
         this.proxy = proxy;
         this.probe = probe;
         this.clock = clock;
@@ -78,6 +82,8 @@ public final class NodeFaults {
                                 + DataFiles.corruptRandomFile(directory, random)
                                         .map(Path::toString)
                                         .orElse("nothing: the disk has no data")));
+            case SLOW_DISK -> delayDisks(nodes, action.syncDelay());
+            case STALL_DISK -> delayDisks(nodes, STALL_DELAY);
             case OLD_DISK -> restoreOldDisks(nodes);
             case ROLLING_RESTART ->
                 applyInTurn(nodes, node -> killNodes(List.of(node)).run());
@@ -133,6 +139,17 @@ public final class NodeFaults {
                                 node -> node.spec().roles().size()))
                         .limit(1)
                         .toList();
+            case INGEST_MAJORITY -> {
+                List<String> replicas = probe.listReplicaNames(0);
+                List<String> names = replicas.subList(0, Math.min(replicas.size(), replicas.size() / 2 + 1));
+                yield followersFirst
+                        .filter(node -> names.contains(node.spec().name()))
+                        .toList();
+            }
+            case ALL_INGEST ->
+                followersFirst
+                        .filter(node -> node.spec().roles().contains(NodeRole.INGEST))
+                        .toList();
             case ANY -> nodes.subList(0, 1);
             case ALL -> nodes;
         };
@@ -145,7 +162,7 @@ public final class NodeFaults {
     }
 
     private void startNode(LocalNode node) throws IOException {
-        node.start();
+        starter.startNode(node);
         killedNames.remove(node.spec().name());
     }
 
@@ -183,6 +200,18 @@ public final class NodeFaults {
         Undo restart = killNodes(nodes);
         forEach(nodes, node -> damage.apply(node.layout().getDataDirectory()));
         return restart;
+    }
+
+    private Undo delayDisks(List<LocalNode> nodes, Duration delay) throws IOException {
+        List<Undo> undos = new ArrayList<>();
+        for (LocalNode node : nodes) {
+            undos.add(starter.getDisks().addDelay(node.spec().name(), delay));
+        }
+        return () -> {
+            for (Undo undo : undos) {
+                undo.run();
+            }
+        };
     }
 
     private Undo restoreOldDisks(List<LocalNode> nodes) throws IOException, InterruptedException {

@@ -50,7 +50,12 @@ public final class RandomFaults {
                 null,
                 template.reportsPerSecond(),
                 template.backlog(),
-                template.acknowledgementLoss());
+                template.acknowledgementLoss(),
+                List.of(),
+                Duration.ZERO,
+                null,
+                null,
+                template.queueKilobytes());
     }
 
     private static <T> T drawElement(List<T> elements, RandomGenerator random) {

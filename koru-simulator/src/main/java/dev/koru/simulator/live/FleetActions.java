@@ -9,7 +9,9 @@ import dev.koru.simulator.cluster.RunClock;
 import dev.koru.simulator.cluster.WaitTimeoutException;
 import dev.koru.simulator.fault.Undo;
 import dev.koru.simulator.fleet.FleetLayout;
+import dev.koru.simulator.measurement.UplinkUsage;
 import dev.koru.simulator.scenario.Action;
+import dev.koru.simulator.wire.FleetCounters;
 import dev.koru.simulator.wire.FleetEvent;
 import java.io.IOException;
 import java.time.Duration;
@@ -33,7 +35,8 @@ record FleetActions(RunContext context, LoadFigures figures) {
         context.clock()
                 .printProgress("Action: " + Json.formatEnum(action.kind()) + " on " + robots.cardinality() + " robots");
         return switch (action.kind()) {
-            case STORM -> startStorm(robots, action.reportsPerSecond());
+            case STORM -> startStorm(robots, action);
+            case LIMIT_UPLINK -> limitUplinks(robots, action);
             case OUTAGE -> startOutage(robots, action);
             case RECONNECT -> reconnectRobots(robots);
             case REBOOT, CRASH_AGENT ->
@@ -69,13 +72,47 @@ record FleetActions(RunContext context, LoadFigures figures) {
                 .collect(BitSet::new, BitSet::set, BitSet::or);
     }
 
-    private Undo startStorm(BitSet robots, double reportsPerSecond) throws IOException {
+    private Undo startStorm(BitSet robots, Action action) throws IOException {
         RunContext.OpenWindow window = context.openWindow();
-        sendEvent(robots, FleetEvent.newBuilder().setReportsPerSecond(reportsPerSecond));
+        sendEvent(
+                robots,
+                FleetEvent.newBuilder()
+                        .setStorm(FleetEvent.Storm.newBuilder()
+                                .setReportsPerSecond(action.reportsPerSecond())
+                                .setEventMetrics(context.model().getMetrics().toMask(action.eventMetrics()))));
         return () -> {
             figures.storms.add(window.close());
-            sendEvent(robots, FleetEvent.newBuilder().setReportsPerSecond(1));
+            sendEvent(
+                    robots,
+                    FleetEvent.newBuilder()
+                            .setStorm(FleetEvent.Storm.newBuilder().setReportsPerSecond(1)));
             context.clock().printProgress("Ended the storm");
+        };
+    }
+
+    private Undo limitUplinks(BitSet robots, Action action) {
+        FleetLayout layout = context.model().getLayout();
+        BitSet siteRobots = new BitSet();
+        robots.stream()
+                .map(robot -> layout.getCohortOfRobot(robot).siteIndex())
+                .distinct()
+                .mapToObj(layout.getSites()::get)
+                .forEach(site -> siteRobots.set(site.firstRobot(), site.firstRobot() + site.robotCount()));
+        FleetCounters start = context.workers().sumCounters();
+        long startMillis = context.clock().getMillis();
+        sendEvent(
+                siteRobots,
+                FleetEvent.newBuilder()
+                        .setUplinkLimit(FleetEvent.UplinkLimit.newBuilder()
+                                .setMegabitsPerSecond(requireNonNullElse(action.megabitsPerSecond(), 0.0))
+                                .setLoadShare(requireNonNullElse(action.loadShare(), 0.0))
+                                .setQueueBytes(action.queueKilobytes() * 1_000)));
+        return () -> {
+            UplinkUsage usage = UplinkUsage.computeUsage(
+                    start, context.workers().sumCounters(), context.clock().getMillis() - startMillis);
+            figures.uplinks.add(usage);
+            sendEvent(siteRobots, FleetEvent.newBuilder().setUplinkLimit(FleetEvent.UplinkLimit.getDefaultInstance()));
+            context.clock().printProgress("Ended the limit of the uplinks: " + usage.describe());
         };
     }
 

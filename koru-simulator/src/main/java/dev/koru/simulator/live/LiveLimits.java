@@ -3,8 +3,10 @@ package dev.koru.simulator.live;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.koru.api.json.Json;
+import dev.koru.simulator.scenario.Action;
 import dev.koru.simulator.scenario.Checks;
 import dev.koru.simulator.scenario.Disturbance;
+import dev.koru.simulator.scenario.MetricTable;
 import dev.koru.simulator.scenario.Scenario;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -28,6 +30,12 @@ final class LiveLimits {
         Stream.concat(scenario.effects().stream(), scenario.scriptedNuisance().stream())
                 .map(Disturbance::kind)
                 .forEach(kind -> requireUnused("kind: " + Json.formatEnum(kind), VIRTUAL_KINDS.contains(kind)));
+        MetricTable metrics = scenario.createMetricTable();
+        for (Action action : scenario.live().actions()) {
+            Checks.require(
+                    (metrics.toMask(action.eventMetrics()) & ~metrics.getEventMask()) == 0,
+                    "event_metrics must name incidents or failures, but is " + action.eventMetrics());
+        }
         int stageCount = scenario.rollout().stages().size();
         Checks.requireRange("live.start_stage", scenario.live().startStage(), 1, stageCount);
         scenario.live()

@@ -3,6 +3,7 @@ package dev.koru.simulator.live;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.koru.simulator.measurement.LoadWindow;
+import dev.koru.simulator.measurement.UplinkUsage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class LoadFigures {
     final List<LoadWindow.Figures> storms = new CopyOnWriteArrayList<>();
     final List<LoadWindow.Figures> replays = new CopyOnWriteArrayList<>();
+    final List<UplinkUsage> uplinks = new CopyOnWriteArrayList<>();
     final List<Long> replayDrainMillis = new CopyOnWriteArrayList<>();
     final List<Long> reconnectMillis = new CopyOnWriteArrayList<>();
     final List<Long> recoveryMillis = new CopyOnWriteArrayList<>();

@@ -139,6 +139,7 @@ record RunEvaluator(
                 options.seed(),
                 results,
                 disruptions,
+                figures.uplinks,
                 violations.getExamples(),
                 unmetExpectations,
                 errors);

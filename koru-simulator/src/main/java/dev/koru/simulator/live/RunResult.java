@@ -2,6 +2,7 @@ package dev.koru.simulator.live;
 
 import dev.koru.simulator.measurement.Disruption;
 import dev.koru.simulator.measurement.RolloutResult;
+import dev.koru.simulator.measurement.UplinkUsage;
 import dev.koru.simulator.scenario.LiveRun;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public record RunResult(
         long seed,
         List<RolloutResult> rollouts,
         List<Disruption> disruptions,
+        List<UplinkUsage> uplinks,
         List<String> violations,
         List<String> unmetExpectations,
         List<String> errors) {}

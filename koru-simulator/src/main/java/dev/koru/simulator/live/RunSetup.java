@@ -18,11 +18,14 @@ import dev.koru.security.Credentials;
 import dev.koru.server.ClusterDirectory;
 import dev.koru.server.config.ClusterSpec;
 import dev.koru.server.local.LocalCluster;
+import dev.koru.server.local.LocalNode;
+import dev.koru.simulator.cluster.ClusterLayouts;
 import dev.koru.simulator.cluster.ClusterProbe;
 import dev.koru.simulator.cluster.RunClock;
 import dev.koru.simulator.cluster.ServerUsage;
 import dev.koru.simulator.fault.LinkProxy;
 import dev.koru.simulator.fault.NodeFaults;
+import dev.koru.simulator.fault.NodeStarter;
 import dev.koru.simulator.fleet.FleetLayout;
 import dev.koru.simulator.fleet.FleetModel;
 import dev.koru.simulator.fleet.HistoryGenerator;
@@ -64,7 +67,11 @@ record RunSetup(
         ClusterDirectory directory = cluster.directory();
         ClusterDirectory.Description description = directory.readDescription();
         ClusterAuthority authority = ClusterAuthority.load(directory.root());
+        NodeStarter starter = new NodeStarter(model.getScenario().live(), workDirectory);
         if (options.clusterDirectory() == null) {
+            for (LocalNode node : cluster.listNodes()) {
+                starter.startNode(node);
+            }
             cluster.start();
         }
 
@@ -120,7 +127,7 @@ record RunSetup(
                 canaries,
                 probe,
                 new ServerUsage(cluster),
-                new NodeFaults(cluster, proxy, probe, clock));
+                new NodeFaults(cluster, starter, proxy, probe, clock));
         startPolling(context);
         return context;
     }
@@ -141,12 +148,7 @@ record RunSetup(
 
     private LocalCluster createCluster() throws IOException {
         LiveRun settings = model.getScenario().live();
-        int extraGatewayCount =
-                settings.cluster().countExtraGateways(model.getLayout().getRobotCount());
-        ClusterSpec spec = new ClusterSpec(
-                ClusterSpec.createLocal(settings.cluster().nodes(), extraGatewayCount)
-                        .nodes(),
-                settings.cluster().partitions());
+        ClusterSpec spec = ClusterLayouts.createSpec(settings, model.getLayout().getRobotCount());
         clock.printProgress("Starting a cluster of " + spec.nodes().size() + " nodes in " + workDirectory);
         LocalCluster cluster = LocalCluster.create(workDirectory.resolve("cluster"), spec);
         if (settings.actions().stream().map(Action::kind).anyMatch(NodeFaults.LINK_KINDS::contains)) {

@@ -1,6 +1,7 @@
 package dev.koru.simulator.live;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.Connection;
 import dev.koru.runtime.ConnectionListener;
@@ -30,7 +31,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.ToLongFunction;
 import org.HdrHistogram.Histogram;
 
 /** The coordinator's side of the robot workers. Thread-safe. */
@@ -100,21 +100,17 @@ final class WorkerPool {
     }
 
     FleetCounters sumCounters() {
-        return FleetCounters.newBuilder()
-                .setConnectedRobotCount(sumCounter(FleetCounters::getConnectedRobotCount))
-                .setConnectingRobotCount(sumCounter(FleetCounters::getConnectingRobotCount))
-                .setCandidateRobotCount(sumCounter(FleetCounters::getCandidateRobotCount))
-                .setOfflineCandidateRobotCount(sumCounter(FleetCounters::getOfflineCandidateRobotCount))
-                .setDrainingRobotCount(sumCounter(FleetCounters::getDrainingRobotCount))
-                .setProducedReportCount(sumCounter(FleetCounters::getProducedReportCount))
-                .setAcknowledgedReportCount(sumCounter(FleetCounters::getAcknowledgedReportCount))
-                .setStaleRobotCount(sumCounter(FleetCounters::getStaleRobotCount))
-                .setDialCount(sumCounter(FleetCounters::getDialCount))
-                .setGatewayDialCount(sumCounter(FleetCounters::getGatewayDialCount))
-                .setLostConnectionCount(sumCounter(FleetCounters::getLostConnectionCount))
-                .setPendingBacklogCount(sumCounter(FleetCounters::getPendingBacklogCount))
-                .setResentReportCount(sumCounter(FleetCounters::getResentReportCount))
-                .build();
+        List<FleetCounters> counters =
+                workers.stream().map(worker -> worker.status.getCounters()).toList();
+        FleetCounters.Builder sums = FleetCounters.newBuilder();
+        for (FieldDescriptor field : FleetCounters.getDescriptor().getFields()) {
+            sums.setField(
+                    field,
+                    counters.stream()
+                            .mapToLong(part -> (Long) part.getField(field))
+                            .sum());
+        }
+        return sums.build();
     }
 
     /** Feeds the workers' statuses to {@code window} until the result is cancelled. */
@@ -148,13 +144,6 @@ final class WorkerPool {
             names.put(ranges.get(index).first(), workers.get(index).processName);
         }
         return names;
-    }
-
-    private long sumCounter(ToLongFunction<FleetCounters> counter) {
-        return workers.stream()
-                .map(worker -> worker.status.getCounters())
-                .mapToLong(counter)
-                .sum();
     }
 
     private final class Worker implements ConnectionListener<WorkerMessage> {

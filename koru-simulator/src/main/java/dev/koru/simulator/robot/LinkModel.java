@@ -4,18 +4,24 @@ import com.google.protobuf.MessageLite;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The delay that TCP gives each message of one robot.
  *
  * @param packetLoss the probability that a message, or one flight of a handshake, must be retransmitted
  * @param downlinks the bottlenecks that messages to the robot pass, in that order
+ * @param uplink null if the scenario never limits the site's uplink
  */
-public record LinkModel(Duration roundTrip, double packetLoss, List<Bottleneck> downlinks) {
-    public static final LinkModel IDEAL = new LinkModel(Duration.ZERO, 0, List.of());
+public record LinkModel(
+        Duration roundTrip,
+        double packetLoss,
+        List<Bottleneck> downlinks,
+        @Nullable SiteUplink uplink) {
+    public static final LinkModel IDEAL = new LinkModel(Duration.ZERO, 0, List.of(), null);
 
     /** Linux retransmits this long after an acknowledgement was due. */
-    private static final long MIN_RETRANSMISSION_MILLIS = 200;
+    static final long MIN_RETRANSMISSION_MILLIS = 200;
 
     private static final long SYN_RETRANSMISSION_MILLIS = 1_000;
 

@@ -3,6 +3,8 @@ package dev.koru.simulator.robot;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
+import dev.koru.protocol.wire.GatewayMessage;
+import dev.koru.protocol.wire.RobotMessage;
 import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.Connection;
 import dev.koru.runtime.ConnectionListener;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * down, as TCP does. Neither side is told of an outage. Confined to the agent's event loop.
  */
 final class RobotLink implements Network {
+    /** What a client sends in a TLS handshake with a certificate. */
+    private static final int HANDSHAKE_BYTES = 1_400;
 
     private final Network network;
     private final EventLoop eventLoop;
@@ -30,6 +34,7 @@ final class RobotLink implements Network {
     private final LinkModel model;
     private final RandomGenerator random;
     private final List<LinkConnection<?, ?>> connections = new ArrayList<>(1);
+    private final @Nullable StoredBytesMeter meter;
     private boolean up;
 
     RobotLink(
@@ -45,6 +50,7 @@ final class RobotLink implements Network {
         this.model = model;
         this.random = random;
         this.up = up;
+        meter = model.uplink() == null ? null : new StoredBytesMeter(model.uplink());
     }
 
     @Override
@@ -61,13 +67,19 @@ final class RobotLink implements Network {
         LinkConnection<Q, R> connection = new LinkConnection<>(
                 listener, socketListener -> network.connect(service, address, eventLoop, socketListener));
         connections.add(connection);
-        connection.uplink.addTransfer(model.drawDialMillis(random), connection::requestDial);
+        connection.transmitBytes(
+                HANDSHAKE_BYTES,
+                (queueMillis, wireBytes) -> connection.uplink.addTransfer(
+                        2 * queueMillis + model.drawDialMillis(random), connection::requestDial));
         return connection;
     }
 
     void setUp(boolean newUp) {
         up = newUp;
-        for (LinkConnection<?, ?> connection : connections) {
+        for (LinkConnection<?, ?> connection : List.copyOf(connections)) {
+            if (connection.sender != null) {
+                connection.sender.transmitPackets();
+            }
             connection.uplink.scheduleDelivery();
             connection.downlink.scheduleDelivery();
         }
@@ -77,9 +89,14 @@ final class RobotLink implements Network {
         List.copyOf(connections).forEach(LinkConnection::close);
     }
 
-    private final class LinkConnection<Q, R extends MessageLite> implements Connection<Q>, ConnectionListener<R> {
+    private final class LinkConnection<Q extends MessageLite, R extends MessageLite>
+            implements Connection<Q>, ConnectionListener<R> {
         private final TransferQueue uplink = new TransferQueue(eventLoop, () -> up);
         private final TransferQueue downlink = new TransferQueue(eventLoop, () -> up);
+        private final @Nullable UplinkSender sender = model.uplink() == null
+                ? null
+                : new UplinkSender(
+                        model.uplink(), eventLoop, () -> up, model.roundTrip().toMillis());
         private final ConnectionListener<R> listener;
         private final Function<ConnectionListener<R>, Connection<Q>> dialer;
         private @Nullable Connection<Q> socket;
@@ -89,6 +106,14 @@ final class RobotLink implements Network {
         LinkConnection(ConnectionListener<R> listener, Function<ConnectionListener<R>, Connection<Q>> dialer) {
             this.listener = listener;
             this.dialer = dialer;
+        }
+
+        void transmitBytes(int sizeBytes, UplinkSender.Listener transmission) {
+            if (sender == null) {
+                transmission.onTransmitted(0, sizeBytes);
+            } else {
+                sender.addMessage(sizeBytes, transmission);
+            }
         }
 
         void requestDial() {
@@ -107,9 +132,14 @@ final class RobotLink implements Network {
         @Override
         public void send(Q message) {
             if (open) {
-                uplink.addTransfer(
-                        model.drawOneWayMillis(random),
-                        () -> requireNonNull(socket).send(message));
+                transmitBytes(message.getSerializedSize(), (queueMillis, wireBytes) -> {
+                    if (meter != null && message instanceof RobotMessage robotMessage) {
+                        meter.recordFrame(robotMessage.getFrame(), wireBytes);
+                    }
+                    uplink.addTransfer(
+                            queueMillis + model.drawOneWayMillis(random),
+                            () -> requireNonNull(socket).send(message));
+                });
             }
         }
 
@@ -152,27 +182,54 @@ final class RobotLink implements Network {
         public void onMessage(R message) {
             downlink.addTransfer(model.drawOneWayMillis(random) + model.reserveDownlinks(message), () -> {
                 if (open) {
+                    acknowledgeMessage(message);
                     listener.onMessage(message);
+                } else if (sender != null) {
+                    // Linux answers data for a closed socket with a reset, and discards what it has not sent.
+                    sender.discardMessages();
+                    uplink.addTransfer(0, this::closeSocket);
                 }
             });
         }
 
+        /** TCP acknowledges every second packet with one of its own. */
+        private void acknowledgeMessage(R message) {
+            if (meter != null && message instanceof GatewayMessage gatewayMessage) {
+                meter.recordAcknowledgement(gatewayMessage.getAcknowledgement());
+            }
+            if (model.uplink() != null) {
+                int packetCount = 1 + message.getSerializedSize() / UplinkSender.MAX_SEGMENT_BYTES;
+                long unused = model.uplink().offerPacket(packetCount * UplinkSender.HEADER_BYTES / 2);
+            }
+        }
+
         @Override
         public void onClose(String reason) {
-            downlink.addTransfer(model.drawOneWayMillis(random), () -> closeWithReason(reason));
+            downlink.addTransfer(model.drawOneWayMillis(random), () -> {
+                if (sender != null) {
+                    sender.discardMessages();
+                    connections.remove(this);
+                }
+                closeWithReason(reason);
+            });
         }
 
         private void closeWithReason(String reason) {
             if (!closed) {
                 closed = true;
                 open = false;
-                uplink.addTransfer(model.drawOneWayMillis(random), () -> {
-                    connections.remove(this);
-                    if (socket != null) {
-                        socket.close();
-                    }
-                });
+                transmitBytes(
+                        0,
+                        (queueMillis, wireBytes) ->
+                                uplink.addTransfer(queueMillis + model.drawOneWayMillis(random), this::closeSocket));
                 eventLoop.execute(() -> listener.onClose(reason));
+            }
+        }
+
+        private void closeSocket() {
+            connections.remove(this);
+            if (socket != null) {
+                socket.close();
             }
         }
     }

@@ -1,9 +1,13 @@
 package dev.koru.simulator.scenario;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.koru.runtime.PeerKind;
 import dev.koru.runtime.Port;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +21,11 @@ import org.jspecify.annotations.Nullable;
  * @param reportsPerSecond the rate of each robot in a storm
  * @param backlog the length of the report backlog that each robot has in addition when its outage ends
  * @param acknowledgementLoss the probability that an acknowledgement of the backlog breaks the connection instead
+ * @param eventMetrics the metrics of which each report of a storm has an event, on any model
+ * @param syncDelay the time that a slow disk adds to each fsync
+ * @param megabitsPerSecond the capacity of a limited uplink
+ * @param loadShare that capacity relative to the site's load when the limit starts
+ * @param queueKilobytes the size of the uplink's queue
  */
 public record Action(
         Kind kind,
@@ -31,7 +40,12 @@ public record Action(
         @Nullable Integer count,
         double reportsPerSecond,
         Duration backlog,
-        double acknowledgementLoss) {
+        double acknowledgementLoss,
+        List<String> eventMetrics,
+        Duration syncDelay,
+        @Nullable Double megabitsPerSecond,
+        @Nullable Double loadShare,
+        int queueKilobytes) {
     public Action {
         Checks.require(kind != null, "kind is required");
         if (count != null) {
@@ -44,6 +58,17 @@ public record Action(
         Checks.require(
                 ports.stream().allMatch(port -> port.getClientKind() == PeerKind.NODE),
                 "ports must be ports between nodes");
+        eventMetrics = MetricTable.normalizeNames(eventMetrics);
+        Checks.require(eventMetrics.isEmpty() || kind == Kind.STORM, "event_metrics requires kind storm");
+        Checks.require(
+                syncDelay.isZero() != (kind == Kind.SLOW_DISK), "kind slow_disk, and no other, requires sync_delay");
+        Checks.require(
+                Stream.of(megabitsPerSecond, loadShare).filter(Objects::nonNull).count()
+                        == (kind == Kind.LIMIT_UPLINK ? 1 : 0),
+                "kind limit_uplink, and no other, requires either megabits_per_second or load_share");
+        Checks.requireRange("megabits_per_second", requireNonNullElse(megabitsPerSecond, 1.0), 0.01, 1e6);
+        Checks.requireRange("load_share", requireNonNullElse(loadShare, 1.0), 0.01, 100);
+        Checks.requireRange("queue_kilobytes", queueKilobytes, 2, 1_000_000);
     }
 
     /** What happens. The node faults come first. docs/simulator.md describes each kind. */
@@ -55,11 +80,14 @@ public record Action(
         EMPTY_DISK,
         OLD_DISK,
         CORRUPT_DISK,
+        SLOW_DISK,
+        STALL_DISK,
         ROLLING_RESTART,
         REPLACE_NODE,
         RANDOM_FAULTS,
         STORM,
         OUTAGE,
+        LIMIT_UPLINK,
         RECONNECT,
         REBOOT,
         CRASH_AGENT,
@@ -87,6 +115,9 @@ public record Action(
                         EMPTY_DISK,
                         OLD_DISK,
                         CORRUPT_DISK,
+                        SLOW_DISK,
+                        STALL_DISK,
+                        LIMIT_UPLINK,
                         STORM,
                         OUTAGE,
                         MOVE_COHORT,
@@ -127,6 +158,10 @@ public record Action(
         ANY,
         /** The smallest set of followers whose loss leaves the leader without a majority. */
         MAJORITY,
+        /** A majority of the first partition's replicas, starting with its leader. */
+        INGEST_MAJORITY,
+        /** Every node with the ingest role. */
+        ALL_INGEST,
         ALL
     }
 

@@ -48,6 +48,10 @@ public record LiveRun(
         return actions.stream().anyMatch(action -> action.kind().isNodeFault());
     }
 
+    public boolean hasAction(Action.Kind... kinds) {
+        return actions.stream().map(Action::kind).anyMatch(List.of(kinds)::contains);
+    }
+
     /** The candidate of one rollout. */
     public enum Release {
         /** Has the scenario's effects, scripted nuisance and actions. */
@@ -76,11 +80,13 @@ public record LiveRun(
      * The cluster that the run starts.
      *
      * @param nodes the number of nodes with all roles
+     * @param ingestNodes the number of ingest-only nodes; if there are any, {@code nodes} lack that role
      * @param extraGateways the number of gateway-only nodes, or null for enough to lose one gateway
      * @param partitions the number of ingest partitions, or null for the default of a new cluster
      */
     public record Cluster(
             int nodes,
+            int ingestNodes,
             @Nullable Integer extraGateways,
             @Nullable Integer partitions) {
         /** Leaves room for standby connections and model downloads under a limit of 20,000 open files. */
@@ -88,6 +94,7 @@ public record LiveRun(
 
         public Cluster {
             Checks.requireRange("nodes", nodes, 1, 9);
+            Checks.requireRange("ingest_nodes", ingestNodes, 0, 30);
         }
 
         public int countExtraGateways(int robotCount) {

@@ -29,7 +29,7 @@ final class RobotDriver implements RobotHost {
     private final SiteSimulation site;
     private final RobotProcess.Machine machine;
     private final WorkerMetrics metrics;
-    private final EventLoop deadlineLoop;
+    private final RobotFactory factory;
     private final SimulatedRobot robot;
     private final SignalTracer tracer;
     private final ReportGenerator generator;
@@ -60,7 +60,7 @@ final class RobotDriver implements RobotHost {
         this.site = site;
         machine = factory.createMachine(robotIndex, shard.getEventLoop());
         metrics = factory.metrics();
-        deadlineLoop = factory.deadlineLoop();
+        this.factory = factory;
         robot = new SimulatedRobot(factory.createConfig(robotIndex), factory.clock(), this);
         generator = new ReportGenerator(new CustomReadings(factory.model().getMetrics(), site, robotIndex));
         tracer = new SignalTracer(robotIndex, metrics.signals::add);
@@ -98,7 +98,11 @@ final class RobotDriver implements RobotHost {
         List<HealthReport> reports = generator.createReports(
                 timeMillis, site.isWorking(robotIndex), millis -> site.drawSuccessfulPicks(robotIndex, millis));
         if (!reports.isEmpty()) {
-            tracer.addReport(timeMillis, reports.get(reports.size() - 1), runningModelId);
+            tracer.addReport(
+                    timeMillis,
+                    reports.get(reports.size() - 1),
+                    reports.stream().mapToInt(HealthReport::pickAttemptCount).sum(),
+                    runningModelId);
             shard.scheduleEffect(timeMillis, () -> {
                 reports.forEach(robot::submitReport);
                 metrics.producedReports.add(reports.size());
@@ -135,10 +139,12 @@ final class RobotDriver implements RobotHost {
 
     void applyEvent(long timeMillis, FleetEvent event) {
         switch (event.getBodyCase()) {
-            case REPORTS_PER_SECOND -> {
-                inStorm = event.getReportsPerSecond() > 1;
-                generator.setReportsPerSecond(event.getReportsPerSecond());
+            case STORM -> {
+                inStorm = event.getStorm().getReportsPerSecond() > 1;
+                generator.setReportsPerSecond(event.getStorm().getReportsPerSecond());
+                generator.setRepeatedEvents(event.getStorm().getEventMetrics());
             }
+            case UPLINK_LIMIT -> factory.limitUplink(robotIndex, event.getUplinkLimit());
             case OUTAGE -> changeOutage(timeMillis, event.getOutage());
             case BACKLOG -> addBacklog(event.getBacklog());
             case RESET_CONNECTIONS -> {
@@ -188,7 +194,7 @@ final class RobotDriver implements RobotHost {
 
     @Override
     public Optional<EventLoop> findDeadlineLoop() {
-        return Optional.of(deadlineLoop);
+        return Optional.of(factory.deadlineLoop());
     }
 
     @Override

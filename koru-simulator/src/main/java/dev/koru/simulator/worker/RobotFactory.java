@@ -15,8 +15,10 @@ import dev.koru.simulator.fleet.Sampling;
 import dev.koru.simulator.robot.Bottleneck;
 import dev.koru.simulator.robot.LinkModel;
 import dev.koru.simulator.robot.SimulatedRobot;
+import dev.koru.simulator.robot.SiteUplink;
 import dev.koru.simulator.scenario.Action;
 import dev.koru.simulator.scenario.LiveRun;
+import dev.koru.simulator.wire.FleetEvent;
 import dev.koru.testkit.SimulatedDisk;
 import java.security.KeyPair;
 import java.security.cert.X509Certificate;
@@ -30,6 +32,7 @@ import java.util.stream.Stream;
 /** Derives the identity and the properties of each robot from the scenario and its seed. Thread-safe.
  *
  * @param keyPair shared by the certificates of a worker's robots, which halves the time to issue them
+ * @param range the robots of this worker
  * @param deadlineLoop ends the leases of all control processes, and does nothing else
  */
 record RobotFactory(
@@ -38,6 +41,7 @@ record RobotFactory(
         KeyPair keyPair,
         SignatureVerifier verifier,
         FleetModel model,
+        RobotRange range,
         List<NodeAddress> gateways,
         ByteString installedModel,
         LongSupplier clock,
@@ -70,8 +74,7 @@ record RobotFactory(
                 .nextLong(
                         getSettings().minRoundTrip().toMillis(),
                         getSettings().maxRoundTrip().toMillis() + 1);
-        boolean restarts = model.getScenario().live().actions().stream()
-                .anyMatch(action -> action.kind() == Action.Kind.REBOOT || action.kind() == Action.Kind.CRASH_AGENT);
+        boolean restarts = model.getScenario().live().hasAction(Action.Kind.REBOOT, Action.Kind.CRASH_AGENT);
         return new SimulatedRobot.Config(
                 layout.getRobotName(robotIndex),
                 gateways,
@@ -81,8 +84,33 @@ record RobotFactory(
                 new LinkModel(
                         Duration.ofMillis(roundTripMillis),
                         getSettings().packetLoss(),
-                        createDownlinks(layout.getCohortOfRobot(robotIndex).siteIndex())),
+                        createDownlinks(layout.getCohortOfRobot(robotIndex).siteIndex()),
+                        model.getScenario().live().hasAction(Action.Kind.LIMIT_UPLINK) ? getUplink(robotIndex) : null),
                 restarts);
+    }
+
+    /** A site that spans workers has a part of its capacity and of its queue on each. */
+    void limitUplink(int robotIndex, FleetEvent.UplinkLimit limit) {
+        SiteUplink uplink = getUplink(robotIndex);
+        FleetLayout.Site site = model.getLayout()
+                .getSites()
+                .get(model.getLayout().getCohortOfRobot(robotIndex).siteIndex());
+        int localCount = Math.min(range.end(), site.firstRobot() + site.robotCount())
+                - Math.max(range.first(), site.firstRobot());
+        double localShare = (double) localCount / site.robotCount();
+        if (limit.getLoadShare() > 0) {
+            uplink.setLimit(limit.getLoadShare() * uplink.measureLoad(), localShare * limit.getQueueBytes());
+        } else if (limit.getMegabitsPerSecond() > 0) {
+            uplink.setLimit(
+                    localShare * limit.getMegabitsPerSecond() * 1e6 / Byte.SIZE, localShare * limit.getQueueBytes());
+        } else {
+            uplink.removeLimit();
+        }
+    }
+
+    private SiteUplink getUplink(int robotIndex) {
+        return metrics.uplinks.computeIfAbsent(
+                model.getLayout().getCohortOfRobot(robotIndex).siteIndex(), absent -> new SiteUplink(clock));
     }
 
     private List<Bottleneck> createDownlinks(int siteIndex) {

@@ -137,12 +137,14 @@ public final class RobotWorker implements ConnectionListener<CoordinatorMessage>
         List<NodeAddress> gateways = assignment.getGatewaysList().stream()
                 .map(gateway -> new NodeAddress(gateway.getName(), gateway.getHost(), gateway.getBasePort()))
                 .toList();
+        RobotRange workerRange = new RobotRange(firstRobot, firstRobot + assignment.getRobotCount());
         RobotFactory factory = new RobotFactory(
                 environment,
                 authority,
                 Identity.generateKeyPair(),
                 new SignatureVerifier(authority.getTrustRoots()),
                 fleet,
+                workerRange,
                 gateways,
                 assignment.getInstalledModel(),
                 clock,
@@ -150,8 +152,7 @@ public final class RobotWorker implements ConnectionListener<CoordinatorMessage>
                 environment.createEventLoop("lease-deadlines"),
                 new ConcurrentHashMap<>());
         List<CompletableFuture<RobotShard>> pendingShards = new ArrayList<>();
-        for (RobotRange range : new RobotRange(firstRobot, firstRobot + assignment.getRobotCount())
-                .split(threadCount, fleet.getLayout())) {
+        for (RobotRange range : workerRange.split(threadCount, fleet.getLayout())) {
             EventLoop shardLoop = environment.createBatchingEventLoop("robots", SHARD_BATCH_DELAY);
             CompletableFuture<RobotShard> shard = new CompletableFuture<>();
             shardLoop.execute(() -> shard.complete(new RobotShard(shardLoop, factory, range)));

@@ -29,7 +29,8 @@ final class SignalTracer {
         this.output = output;
     }
 
-    void addReport(long timeMillis, HealthReport report, long runningModelId) {
+    /** {@code report} is the last of the adjacent reports that end at {@code timeMillis} and have {@code pickAttemptCount}. */
+    void addReport(long timeMillis, HealthReport report, int pickAttemptCount, long runningModelId) {
         int metrics = getBit(BuiltInMetrics.TAKEOVER, report.takeoverCount())
                 | getBit(BuiltInMetrics.STUCK, report.stuckCount())
                 | getBit(BuiltInMetrics.SAFETY_STOP, report.safetyStopCount())
@@ -37,8 +38,8 @@ final class SignalTracer {
         boolean stateChanged = (silent && linkUp) || working != report.working() || modelId != runningModelId;
         working = report.working();
         modelId = runningModelId;
-        if (stateChanged || metrics != 0 || report.pickAttemptCount() > 0 || (!linkUp && unsentSignals.isEmpty())) {
-            addSignal(timeMillis, metrics, report.pickAttemptCount());
+        if (stateChanged || metrics != 0 || pickAttemptCount > 0 || (!linkUp && unsentSignals.isEmpty())) {
+            addSignal(timeMillis, metrics, pickAttemptCount);
         } else if (linkUp) {
             lastSentMillis = timeMillis;
         }

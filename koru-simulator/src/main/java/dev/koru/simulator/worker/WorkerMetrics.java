@@ -1,12 +1,15 @@
 package dev.koru.simulator.worker;
 
 import com.google.protobuf.ByteString;
+import dev.koru.simulator.robot.SiteUplink;
 import dev.koru.simulator.wire.FleetCounters;
 import dev.koru.simulator.wire.HealthSignal;
 import dev.koru.simulator.wire.WorkerStatus;
 import java.nio.ByteBuffer;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
@@ -29,6 +32,8 @@ final class WorkerMetrics {
     final LongAdder resentReports = new LongAdder();
     final AtomicLong generatorLagMillis = new AtomicLong();
     final Recorder freshnessMillis = new Recorder(WorkerProtocol.HISTOGRAM_DIGITS);
+    /** By site index. Empty unless the scenario limits uplinks. */
+    final ConcurrentMap<Integer, SiteUplink> uplinks = new ConcurrentHashMap<>();
     /** Emptied with each status, so it holds the signals of one status period. */
     final Queue<HealthSignal> signals = new ConcurrentLinkedQueue<>();
 
@@ -50,6 +55,14 @@ final class WorkerMetrics {
                         .setLostConnectionCount(lostConnections.sum())
                         .setPendingBacklogCount(pendingBacklogs.sum())
                         .setResentReportCount(resentReports.sum()));
+        for (SiteUplink uplink : uplinks.values()) {
+            SiteUplink.Counters site = uplink.getCounters();
+            FleetCounters.Builder sums = status.getCountersBuilder();
+            sums.setUplinkBytesPerSecond(sums.getUplinkBytesPerSecond() + site.bytesPerSecond())
+                    .setUplinkCarriedBytes(sums.getUplinkCarriedBytes() + site.carriedBytes())
+                    .setUplinkStoredBytes(sums.getUplinkStoredBytes() + site.storedBytes())
+                    .setUplinkDroppedPacketCount(sums.getUplinkDroppedPacketCount() + site.droppedPacketCount());
+        }
         for (HealthSignal signal = signals.poll(); signal != null; signal = signals.poll()) {
             status.addSignals(signal);
         }

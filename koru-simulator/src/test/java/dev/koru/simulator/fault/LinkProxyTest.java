@@ -22,17 +22,17 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(30)
 class LinkProxyTest {
-    /** The 90 links need 90 port blocks of the 900 in the default range. */
+    /** The nodes and their 72 links need 81 port blocks. */
     @Test
-    void proxiesEveryLinkOfTenNodes(@TempDir Path directory) throws Exception {
-        List<LocalNode> nodes = LocalCluster.create(directory.resolve("cluster"), ClusterSpec.createLocal(3, 7))
+    void proxiesEveryLinkOfNineNodes(@TempDir Path directory) throws Exception {
+        List<LocalNode> nodes = LocalCluster.create(directory.resolve("cluster"), ClusterSpec.createLocal(3, 6))
                 .listNodes();
 
         try (LinkProxy proxy = new LinkProxy()) {
             proxy.interpose(nodes);
         }
 
-        assertThat(nodes.get(9).layout().readConfig().addressOverrides()).hasSize(9);
+        assertThat(nodes.get(8).layout().readConfig().addressOverrides()).hasSize(8);
     }
 
     @Test

@@ -13,14 +13,14 @@ class LinkModelTest {
 
     @Test
     void opensAConnectionAfterTwoRoundTrips() {
-        LinkModel link = new LinkModel(Duration.ofMillis(200), 0, List.of());
+        LinkModel link = new LinkModel(Duration.ofMillis(200), 0, List.of(), null);
 
         assertThat(link.drawDialMillis(random) + link.drawOneWayMillis(random)).isEqualTo(400);
     }
 
     @Test
     void delaysALostMessageByDoublingTimeouts() {
-        LinkModel link = new LinkModel(Duration.ofMillis(200), 0.05, List.of());
+        LinkModel link = new LinkModel(Duration.ofMillis(200), 0.05, List.of(), null);
 
         long[] delays = LongStream.generate(() -> link.drawOneWayMillis(random))
                 .limit(100_000)

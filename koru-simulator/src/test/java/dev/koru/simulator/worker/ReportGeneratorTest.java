@@ -37,6 +37,19 @@ class ReportGeneratorTest {
                 .containsExactly("misread", "misread_attempts", "cycle_time");
     }
 
+    @Test
+    void fillsEveryReportOfAStorm() {
+        generator.setReportsPerSecond(100);
+        generator.setRepeatedEvents(1L << MetricTable.STUCK);
+
+        List<HealthReport> reports = generator.createReports(100, true, millis -> (int) millis);
+
+        assertThat(reports)
+                .hasSize(10)
+                .allMatch(report -> report.stuckCount() == 1 && report.pickAttemptCount() == 10)
+                .allMatch(report -> report.readings().contains(MetricReading.ofCount("misread", 0)));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 10, 25, 900})
     void coversTheElapsedTimeAtTheSetRate(int reportsPerSecond) {

@@ -17,19 +17,19 @@ class SignalTracerTest {
 
     @Test
     void emitsOnlyChangesAndEvents() {
-        tracer.addReport(1_000, QUIET, 1);
-        tracer.addReport(2_000, QUIET, 1);
-        tracer.addReport(3_000, TAKEOVER, 1);
-        tracer.addReport(4_000, QUIET, 2);
+        tracer.addReport(1_000, QUIET, 0, 1);
+        tracer.addReport(2_000, QUIET, 0, 1);
+        tracer.addReport(3_000, TAKEOVER, 0, 1);
+        tracer.addReport(4_000, QUIET, 0, 2);
         assertThat(signals).extracting(HealthSignal::getTimeMillis).containsExactly(1_000L, 3_000L, 4_000L);
     }
 
     @Test
     void anOutageCausesSilenceAndDelaysTheEvents() {
-        tracer.addReport(1_000, QUIET, 1);
+        tracer.addReport(1_000, QUIET, 0, 1);
         tracer.setLinkUp(1_500, false);
         for (long timeMillis = 2_000; timeMillis <= 20_000; timeMillis += 1_000) {
-            tracer.addReport(timeMillis, timeMillis == 3_000 || timeMillis == 15_000 ? TAKEOVER : QUIET, 1);
+            tracer.addReport(timeMillis, timeMillis == 3_000 || timeMillis == 15_000 ? TAKEOVER : QUIET, 0, 1);
             tracer.checkSilence(timeMillis);
         }
         tracer.setLinkUp(20_500, true);

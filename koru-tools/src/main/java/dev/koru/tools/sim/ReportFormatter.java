@@ -54,6 +54,7 @@ final class ReportFormatter {
         result.disruptions()
                 .forEach(disruption ->
                         lines.add("  Disruption from " + disruption.startMs() + " ms: " + disruption.describe()));
+        result.uplinks().forEach(uplink -> lines.add("  Limited uplinks: " + uplink.describe()));
         addFigure("Violations of the promises P1 to P5", result.violationCount(), "");
         lines.addAll(result.violations());
         lines.addAll(result.unmetExpectations());
