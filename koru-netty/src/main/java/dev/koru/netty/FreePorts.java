@@ -34,7 +34,12 @@ public final class FreePorts {
                 .mapToObj(block -> firstPort + block * Port.COUNT)
                 .collect(Collectors.toCollection(ArrayList::new));
         Collections.shuffle(basePorts);
-        return basePorts.stream().filter(FreePorts::tryReserve).limit(nodeCount).toList();
+        List<Integer> reserved = basePorts.stream().filter(FreePorts::tryReserve).limit(nodeCount).toList();
+        if (reserved.size() < nodeCount) {
+            throw new IllegalStateException("the ports %s to %s have %d free blocks of %d, expected %d; widen KORU_PORT_RANGE"
+                    .formatted(range[0], range[1], reserved.size(), Port.COUNT, nodeCount));
+        }
+        return reserved;
     }
 
     /** Reserves before it probes, because a probe binds the port, which would fail a node that is starting there. */
