@@ -76,7 +76,7 @@ class ReplicaPlacementTest {
     }
 
     @Test
-    void replicasOfADestroyedNodeMoveWithinItsRegionOneAtATime() {
+    void replicasOfADestroyedNodeMoveWithinItsRegion() {
         setRegions(index -> "region-" + index % 3);
         runSeconds(30);
         stopNode(4);
