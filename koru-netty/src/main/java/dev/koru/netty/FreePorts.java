@@ -34,10 +34,14 @@ public final class FreePorts {
                 .mapToObj(block -> firstPort + block * Port.COUNT)
                 .collect(Collectors.toCollection(ArrayList::new));
         Collections.shuffle(basePorts);
-        List<Integer> reserved = basePorts.stream().filter(FreePorts::tryReserve).limit(nodeCount).toList();
+        List<Integer> reserved = basePorts.stream()
+                .filter(FreePorts::tryReserve)
+                .limit(nodeCount)
+                .toList();
         if (reserved.size() < nodeCount) {
-            throw new IllegalStateException("the ports %s to %s have %d free blocks of %d, expected %d; widen KORU_PORT_RANGE"
-                    .formatted(range[0], range[1], reserved.size(), Port.COUNT, nodeCount));
+            throw new IllegalStateException(
+                    "the ports %s to %s have %d free blocks of %d, expected %d; widen KORU_PORT_RANGE"
+                            .formatted(range[0], range[1], reserved.size(), Port.COUNT, nodeCount));
         }
         return reserved;
     }

@@ -21,7 +21,10 @@ class ReplacementPlannerTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(10);
     private static final Topology TOPOLOGY = Topology.newBuilder()
             .addAllNodes(List.of("a", "b", "failed", "spare").stream()
-                    .map(name -> Topology.Node.newBuilder().setName(name).setIngest(true).build())
+                    .map(name -> Topology.Node.newBuilder()
+                            .setName(name)
+                            .setIngest(true)
+                            .build())
                     .toList())
             .addPartitions(Topology.Partition.newBuilder().addAllNodeNames(List.of("a", "b", "spare")))
             .addPartitions(Topology.Partition.newBuilder().addAllNodeNames(List.of("a", "b", "failed")))
@@ -47,7 +50,11 @@ class ReplacementPlannerTest {
 
         spare.clearMissingSegmentCount();
         assertThat(selectMove(true))
-                .contains(MoveReplica.newBuilder().setPartitionId(1).setSourceName("failed").setTargetName("spare").build());
+                .contains(MoveReplica.newBuilder()
+                        .setPartitionId(1)
+                        .setSourceName("failed")
+                        .setTargetName("spare")
+                        .build());
     }
 
     @Test
@@ -72,7 +79,8 @@ class ReplacementPlannerTest {
 
     @Test
     void nodeWithAFailedDiskIsNoSubstitute() {
-        heartbeats.put("spare", NodeHeartbeat.newBuilder().setDiskProblem("full").build());
+        heartbeats.put(
+                "spare", NodeHeartbeat.newBuilder().setDiskProblem("full").build());
 
         assertThat(selectMove(true)).isEmpty();
     }
@@ -82,7 +90,8 @@ class ReplacementPlannerTest {
         liveness.addSample(TOPOLOGY, heartbeats, TIMEOUT);
         return new ReplacementPlanner(TOPOLOGY, liveness, TIMEOUT)
                 .selectMove(List.of(
-                        Optional.of(createStatus(spare)), hasLeader ? Optional.of(createStatus(failed)) : Optional.empty()));
+                        Optional.of(createStatus(spare)),
+                        hasLeader ? Optional.of(createStatus(failed)) : Optional.empty()));
     }
 
     private PartitionStatus createStatus(ReplicaStatus.Builder third) {
