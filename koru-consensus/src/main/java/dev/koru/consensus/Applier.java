@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Applies committed entries, reports leadership to the state machine, and completes requests. Runs on the event loop. */
 final class Applier<R> {
     /** Limits one task, so that a long replay does not delay heartbeats. */
-    private static final int BATCH_BYTES = 512 << 10;
+    private static final int BATCH_BYTES = 128 << 10;
 
     private record Proposal<R>(long index, CompletableFuture<R> result) {}
 
@@ -82,9 +82,8 @@ final class Applier<R> {
         }
     }
 
-    /** Applies one batch, and returns whether committed entries remain. */
+    /** Applies one batch, and returns whether committed entries remain. Call {@link #checkLeadership} first. */
     boolean applyBatch() {
-        checkLeadership();
         long startIndex = appliedPosition.index();
         while (appliedPosition.index() < log.getCommitIndex()
                 && log.countBytes(startIndex, appliedPosition.index()) < BATCH_BYTES) {
@@ -115,7 +114,7 @@ final class Applier<R> {
         }
     }
 
-    private void checkLeadership() {
+    void checkLeadership() {
         if (getAnnouncedLeader() == null) {
             endLeadership();
         }

@@ -37,6 +37,9 @@ final class ReplicaDriver<R> {
     private final Snapshotter snapshotter;
     private long batchedIndex;
     private boolean isBatchIntervalRunning;
+    private boolean hasTicked;
+    private boolean hasArmedNotice;
+    private boolean isApplyPaused;
     private boolean isFlushScheduled;
     private boolean isClosed;
 
@@ -148,6 +151,7 @@ final class ReplicaDriver<R> {
         node.setReadyToVote(isLearnerReadyToVote());
         node.setSnapshotFailing(!snapshotter.getProblem().isEmpty());
         node.onTick();
+        hasTicked = true;
 
         scheduleFlush();
     }
@@ -188,18 +192,33 @@ final class ReplicaDriver<R> {
         if (isClosed) {
             return;
         }
-        transport.armBusyNotice(node.createBusyNotice());
+        if (hasTicked || hasArmedNotice != (node.getLeader() != null)) {
+            // Only ticks send heartbeats, and a stream of tasks can delay them as one long task does.
+            hasTicked = false;
+            hasArmedNotice = node.getLeader() != null;
+            transport.armBusyNotice(node.createBusyNotice());
+        }
         startDueBatch();
         snapshotter.startDueWork();
         node.drainMessages(transport::sendMessage);
         try {
-            if (applier.applyBatch()) {
-                scheduleFlush();
-            }
+            applyDueBatch();
             publishStatus();
         } catch (UnreadableDataException e) {
             publishStatus();
             haltListener.accept(e.getMessage());
+        }
+    }
+
+    /** An event loop runs its timers and reads its sockets only once it has no tasks, so a timer starts the next batch. */
+    private void applyDueBatch() {
+        applier.checkLeadership();
+        if (!isApplyPaused && applier.applyBatch()) {
+            isApplyPaused = true;
+            context.eventLoop().schedule(Duration.ZERO, () -> {
+                isApplyPaused = false;
+                scheduleFlush();
+            });
         }
     }
 

@@ -27,6 +27,7 @@ final class Election {
     private final Set<MemberId> votes = new LinkedHashSet<>();
     private long votedBootId;
     private @Nullable RaftMessage requestAwaitingSync;
+    private boolean hasYielded;
     private long deadlineTick;
     private long retransmissionTick;
     private long leaderContactExpiryTick;
@@ -67,6 +68,7 @@ final class Election {
     }
 
     void stopCampaign() {
+        hasYielded = false;
         preVotes.clear();
         votes.clear();
         resetTimeout();
@@ -148,10 +150,23 @@ final class Election {
 
     private void answerPreVote(RaftMessage request, EntryId candidateLastId) {
         boolean hasLeader = Objects.equals(state.self, state.leaderId) || state.tick < leaderContactExpiryTick;
-        sendVote(request, !hasLeader && state.isTermDurable() && canSupport(state.term + 1, candidateLastId));
+        boolean isGranted = !hasLeader && state.isTermDurable() && canSupport(state.term + 1, candidateLastId);
+        sendVote(request, isGranted);
+        if (isGranted && !hasYielded && (preVotes.isEmpty() || hasPriority(request.getSender(), candidateLastId))) {
+            // With a long round trip, most pre-votes cross, and both rivals would win theirs and split the vote. Yielding only
+            // once keeps a rival that hears no responses from blocking the election.
+            hasYielded = true;
+            preVotes.clear();
+            resetTimeout();
+        }
         if (!hasLeader && preVotes.isEmpty() && candidateLastId.isBehind(state.log.getLastId())) {
             expediteTimeout();
         }
+    }
+
+    private boolean hasPriority(MemberId rival, EntryId rivalLastId) {
+        return state.log.getLastId().isBehind(rivalLastId)
+                || rival.getNodeName().compareTo(state.self.getNodeName()) < 0;
     }
 
     private boolean canSupport(long term, EntryId candidateLastId) {

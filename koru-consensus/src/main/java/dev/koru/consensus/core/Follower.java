@@ -23,16 +23,23 @@ final class Follower {
 
     private long acknowledgedIndex;
     private long leaderCommitIndex;
+    private long contactTick;
 
     Follower(NodeState state, RestartRule restartRule, RaftMessage firstMessage) {
         this.state = state;
         this.restartRule = restartRule;
         this.log = state.log;
         this.leaderHeader = firstMessage.toBuilder().clearBody().build();
+        this.contactTick = state.tick;
     }
 
     boolean isCurrent() {
         return leaderHeader.getTerm() == state.term;
+    }
+
+    void recordContact() {
+        state.timeoutBackoff.recordSilence(state.tick - contactTick);
+        contactTick = state.tick;
     }
 
     void onHeartbeat(Heartbeat heartbeat) {

@@ -30,6 +30,7 @@ public final class Leader {
     private long commitTick;
     private @Nullable MemberId transferTarget;
     private long transferDeadlineTick;
+    private boolean hasSentTimeoutNow;
 
     Leader(NodeState state, UnaryOperator<Configuration> addressAttacher) {
         this.state = state;
@@ -88,6 +89,7 @@ public final class Leader {
                 .max(Comparator.comparingLong(this::getMatchIndex));
         if (target.isPresent()) {
             transferTarget = target.get();
+            hasSentTimeoutNow = false;
             transferDeadlineTick = state.tick + Ticks.MAX_ELECTION;
         }
         return target.isPresent();
@@ -192,6 +194,11 @@ public final class Leader {
         if (transferTarget != null
                 && Math.min(getMatchIndex(transferTarget), log.getCommitIndex()) == log.getLastIndex()) {
             state.sendRequest(transferTarget, RaftMessage.newBuilder().setTimeoutNow(TimeoutNow.getDefaultInstance()));
+            if (!hasSentTimeoutNow) {
+                // The target's vote request takes another round trip, and a further entry would make it fail.
+                hasSentTimeoutNow = true;
+                transferDeadlineTick = state.tick + Ticks.MAX_ELECTION;
+            }
         }
     }
 

@@ -263,9 +263,10 @@ public final class RaftNode {
 
     /** The leader still counts as silent, because it does no work. */
     private void onBusyNotice(RaftMessage notice) {
-        if (Objects.equals(notice.getSender(), state.leaderId)
+        if (follower != null && Objects.equals(notice.getSender(), state.leaderId)
                 && notice.getGeneration() == state.generation
                 && notice.getTerm() == state.term) {
+            follower.recordContact();
             election.onLeaderContact();
         }
     }
@@ -319,6 +320,7 @@ public final class RaftNode {
         }
         state.leaderId = message.getSender();
         leaderContactTick = state.tick;
+        follower.recordContact();
         election.onLeaderContact();
         return follower;
     }

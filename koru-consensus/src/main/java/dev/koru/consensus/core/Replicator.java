@@ -10,11 +10,11 @@ import dev.koru.consensus.wire.RaftMessage;
 import java.util.List;
 
 /**
- * A leader's replication to one member. It probes with empty requests until the logs match, and then pipelines entries
- * within a window. A member that needs compacted entries downloads the snapshot while it is being probed.
+ * A leader's replication to one member. It pipelines entries within a window. After a rejection, it probes with empty requests
+ * until the logs match. A member that needs compacted entries downloads the snapshot while it is being probed.
  */
 final class Replicator {
-    static final int WINDOW_BYTES = 8 << 20;
+    static final int WINDOW_BYTES = 16 << 20;
     private static final int REQUEST_BYTES = 256 << 10;
 
     private final NodeState state;
@@ -27,7 +27,7 @@ final class Replicator {
 
     private boolean isDiskReplaced;
     private boolean isReadyToVote;
-    private boolean isProbing = true;
+    private boolean isProbing;
     private long sentIndex;
     private long matchIndex;
     private long sentCommitIndex;
@@ -81,6 +81,9 @@ final class Replicator {
     }
 
     void onResponse(RaftMessage message) {
+        if (message.getSenderBootId() == bootId) {
+            state.timeoutBackoff.recordSilence(state.tick - responseTick - Ticks.RESPONSE_REQUEST);
+        }
         responseTick = state.tick;
         isDiskReplaced = false;
         if (message.getSenderBootId() != bootId) {
@@ -93,7 +96,6 @@ final class Replicator {
         } else if (message.hasAppendRejection()) {
             onAppendRejection(message.getAppendRejection());
         } else {
-            responseRequestTick = state.tick + Ticks.RESPONSE_REQUEST;
             isReadyToVote = message.getHeartbeatResponse().getReadyToVote();
             acknowledgedRound =
                     Math.max(acknowledgedRound, message.getHeartbeatResponse().getRound());
@@ -127,6 +129,9 @@ final class Replicator {
 
     void sendHeartbeat(long round) {
         sentCommitIndex = log.getCommitIndex();
+        if (round != 0) {
+            responseRequestTick = state.tick + Ticks.RESPONSE_REQUEST;
+        }
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setRound(round)
                 .setCommitIndex(sentCommitIndex)

@@ -9,7 +9,7 @@ public final class Ticks {
     /** The period of heartbeats and of the retransmission of probes and state requests. */
     static final int HEARTBEAT = 2;
 
-    /** How long after a member's heartbeat response the next one is requested. */
+    /** The period of the heartbeats that request a response. */
     static final int RESPONSE_REQUEST = 8;
 
     /** How long after contact with a leader a replica refuses pre-votes. */

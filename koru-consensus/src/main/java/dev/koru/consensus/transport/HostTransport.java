@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class HostTransport {
     private static final Logger LOG = LoggerFactory.getLogger(HostTransport.class);
 
-    private static final Duration BUSY_CHECK_PERIOD = Duration.ofMillis(75);
+    private static final Duration BUSY_CHECK_PERIOD = Duration.ofMillis(50);
 
     private final Network network;
     private final Service<RaftMessage, RaftMessage> service;
