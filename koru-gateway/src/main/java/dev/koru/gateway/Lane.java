@@ -1,5 +1,6 @@
 package dev.koru.gateway;
 
+import java.util.function.IntSupplier;
 import dev.koru.cluster.PartitionClient;
 import dev.koru.protocol.report.BatchWriter;
 import dev.koru.protocol.wire.Batch;
@@ -24,9 +25,12 @@ final class Lane<W extends BatchWriter> {
 
     private static final long PURGE_PERIOD_MILLIS = 1000;
 
-    record Limits(int batchBytes, int batchesInFlight) {}
+    /** Covers 1.6 s of periodic batches, or a round trip of 300 ms with urgent ones. */
+    private static final int MAX_IN_FLIGHT_COUNT = 32;
 
-    private final Limits limits;
+    private static final int MAX_BATCH_BYTES = 256 << 10;
+
+    private final IntSupplier windowBytes;
     private final EventLoop eventLoop;
     private final PartitionClient client;
     private final Supplier<W> writerFactory;
@@ -35,17 +39,19 @@ final class Lane<W extends BatchWriter> {
     private final Queue<LaneItem<W>> items = new ConcurrentLinkedQueue<>();
     private volatile long generation;
     private int inFlightCount;
+    private int inFlightBytes;
+    private boolean isBlocked;
 
     private long purgeTimeMillis;
 
     Lane(
-            Limits limits,
+            IntSupplier windowBytes,
             EventLoop eventLoop,
             PartitionClient client,
             Supplier<W> writerFactory,
             BiFunction<IngestRequest.Builder, Batch, IngestRequest.Builder> bodySetter,
             Consumer<IngestResponse> responseListener) {
-        this.limits = limits;
+        this.windowBytes = windowBytes;
         this.eventLoop = eventLoop;
         this.client = client;
         this.writerFactory = writerFactory;
@@ -68,9 +74,10 @@ final class Lane<W extends BatchWriter> {
     void flush(boolean sendsEmptyBatch) {
         long nowMillis = eventLoop.getTimeMillis();
         boolean hasMore = !items.isEmpty() || sendsEmptyBatch;
-        while (hasMore && generation != 0 && inFlightCount < limits.batchesInFlight()) {
+        while (hasMore && canSend(MAX_IN_FLIGHT_COUNT)) {
             hasMore = sendBatch(nowMillis, false);
         }
+        isBlocked = hasMore && inFlightBytes >= windowBytes.getAsInt();
         if (hasMore && nowMillis - purgeTimeMillis >= PURGE_PERIOD_MILLIS) {
             purgeTimeMillis = nowMillis;
             items.removeIf(item -> item.isObsolete(nowMillis - item.getArrivalMillis()));
@@ -79,9 +86,13 @@ final class Lane<W extends BatchWriter> {
 
     /** Sends one urgent batch, unless the partition is slow to answer the earlier ones. */
     void flushUrgently() {
-        if (!items.isEmpty() && generation != 0 && inFlightCount < limits.batchesInFlight() / 2) {
+        if (!items.isEmpty() && canSend(MAX_IN_FLIGHT_COUNT / 2)) {
             sendBatch(eventLoop.getTimeMillis(), true);
         }
+    }
+
+    private boolean canSend(int maxInFlightCount) {
+        return generation != 0 && inFlightCount < maxInFlightCount && inFlightBytes < windowBytes.getAsInt();
     }
 
     /** Returns true if the batch was full. */
@@ -90,7 +101,8 @@ final class Lane<W extends BatchWriter> {
         Map<EventLoop, List<LaneItem<W>>> itemsByOwner = new LinkedHashMap<>();
 
         long batchGeneration = generation;
-        while (writer.estimateSizeBytes() < limits.batchBytes()
+        int maxBatchBytes = Math.min(MAX_BATCH_BYTES, windowBytes.getAsInt());
+        while (writer.estimateSizeBytes() < maxBatchBytes
                 && !items.isEmpty()
                 && items.element().getGeneration() <= batchGeneration) {
             LaneItem<W> item = items.remove();
@@ -107,10 +119,18 @@ final class Lane<W extends BatchWriter> {
                 .setUrgent(urgent)
                 .setBody(writer.finishBatch());
 
+        int sizeBytes = batch.getBody().size();
         inFlightCount++;
-        client.send(() -> createRequest(batch, nowMillis))
-                .thenAccept(response -> completeBatch(itemsByOwner, response));
-        return writer.estimateSizeBytes() >= limits.batchBytes();
+        inFlightBytes += sizeBytes;
+        client.send(() -> createRequest(batch, nowMillis)).thenAccept(response -> {
+            inFlightCount--;
+            inFlightBytes -= sizeBytes;
+            completeBatch(itemsByOwner, response);
+            if (isBlocked) {
+                flush(false);
+            }
+        });
+        return writer.estimateSizeBytes() >= maxBatchBytes;
     }
 
     private IngestRequest.Builder createRequest(Batch.Builder batch, long sealMillis) {
@@ -120,7 +140,6 @@ final class Lane<W extends BatchWriter> {
     }
 
     private void completeBatch(Map<EventLoop, List<LaneItem<W>>> itemsByOwner, IngestResponse response) {
-        inFlightCount--;
         responseListener.accept(response);
         itemsByOwner.forEach((owner, storedItems) -> owner.execute(() -> {
             long nowMillis = owner.getTimeMillis();

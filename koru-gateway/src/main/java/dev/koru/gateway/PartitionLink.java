@@ -33,9 +33,17 @@ final class PartitionLink {
     /** Longer than a partition election, so that a failover does not send robots to other gateways. */
     private static final long HEALTH_TIMEOUT_MILLIS = 4000;
 
-    private static final Lane.Limits LIMITS = new Lane.Limits(256 << 10, 8);
-    /** About 1.2 MB/s, so that a replay does not lengthen the rounds that carry summaries. */
-    private static final Lane.Limits BACKLOG_LIMITS = new Lane.Limits(128 << 10, 1);
+    /**
+     * The bytes that all gateways together have in flight to one partition, in each lane: about 25 MB/s at 300 ms. The leader
+     * decides how many reports enter the log, so this bounds only the queue in which current reports wait behind a replay.
+     */
+    private static final int TOTAL_WINDOW_BYTES = 8 << 20;
+
+    private static final int MIN_WINDOW_BYTES = 128 << 10;
+    private static final int MAX_WINDOW_BYTES = 4 << 20;
+
+    /** No window at the leader limits summaries. */
+    private static final int SUMMARY_WINDOW_BYTES = 2 << 20;
 
     private final EventLoop eventLoop;
     private final Lane<SummaryBatchWriter> summaryLane;
@@ -58,15 +66,15 @@ final class PartitionLink {
         flushTimer = new DeadlineTimer(eventLoop, this::flushLanes);
         urgentFlushTimer = new DeadlineTimer(eventLoop, this::flushUrgently);
         summaryLane = new Lane<>(
-                LIMITS,
+                () -> SUMMARY_WINDOW_BYTES,
                 eventLoop,
                 new PartitionClient(context, eventLoop, partitionId),
                 () -> new SummaryBatchWriter(gatewayBootId),
                 IngestRequest.Builder::setSummaryBatch,
                 this::recordSummaryResponse);
         PartitionClient bulkClient = new PartitionClient(context, eventLoop, partitionId);
-        bulkLane = createBlockLane(LIMITS, bulkClient);
-        backlogLane = createBlockLane(BACKLOG_LIMITS, bulkClient);
+        bulkLane = createBlockLane(bulkClient);
+        backlogLane = createBlockLane(bulkClient);
     }
 
     /** Keeps robots from leaving the gateway in the moment before a new partition first answers. */
@@ -123,14 +131,18 @@ final class PartitionLink {
         return isHealthy(nowMillis) ? Math.max(0, nowMillis - healthySinceMillis) : 0;
     }
 
-    private Lane<ReportBatchWriter> createBlockLane(Lane.Limits limits, PartitionClient client) {
+    private Lane<ReportBatchWriter> createBlockLane(PartitionClient client) {
         return new Lane<>(
-                limits,
+                this::getBlockWindowBytes,
                 eventLoop,
                 client,
                 ReportBatchWriter::new,
                 IngestRequest.Builder::setReportBatch,
                 response -> {});
+    }
+
+    private int getBlockWindowBytes() {
+        return Math.max(MIN_WINDOW_BYTES, Math.min(MAX_WINDOW_BYTES, TOTAL_WINDOW_BYTES / Math.max(1, gatewayCount)));
     }
 
     /** An empty summary batch advances the partition's watermark. */

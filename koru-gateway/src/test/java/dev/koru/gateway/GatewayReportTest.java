@@ -190,9 +190,9 @@ class GatewayReportTest {
     @Test
     void sendsCurrentReportsWhileBacklogWaits() {
         fixture.bulkLaneStopped = true;
-        for (int sequence = 1; sequence <= 12; sequence++) {
+        for (int sequence = 1; sequence <= 40; sequence++) {
             ReportFrame.Builder frame = GatewayFixture.Robot.createFrame(sequence);
-            frame.getBlocksBuilder(0).setAgeMillis(sequence < 12 ? 60_000 : 0);
+            frame.getBlocksBuilder(0).setAgeMillis(sequence < 40 ? 60_000 : 0);
             robot.sendFrame(frame);
             fixture.runForMillis(200);
         }
@@ -200,7 +200,8 @@ class GatewayReportTest {
         assertThat(fixture.ingestRequests)
                 .filteredOn(IngestRequest::hasReportBatch)
                 .flatMap(GatewayReportTest::listFirstSequences)
-                .containsOnly(1L, 12L);
+                .contains(1L, 40L)
+.doesNotContain(33L, 39L);
     }
 
     private static List<Long> listFirstSequences(IngestRequest request) throws IOException {

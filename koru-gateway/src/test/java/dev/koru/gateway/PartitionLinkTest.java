@@ -1,5 +1,18 @@
 package dev.koru.gateway;
 
+import java.util.ArrayList;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Collections;
+import java.time.Duration;
+import dev.koru.protocol.wire.ViewUpdate;
+import dev.koru.protocol.wire.ReportFrame;
+import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.report.ReportCodec;
+import dev.koru.protocol.report.HealthReport;
+import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.protocol.wire.Acknowledgement;
@@ -31,6 +44,50 @@ class PartitionLinkTest {
         assertThat(robot.getAcknowledgements())
                 .flatMap(Acknowledgement::getRangesList)
                 .hasSize(20);
+    }
+
+    /** The backlog is about 10 MB. Three times the storm of 42,000 robots is 4 MB/s, without named metrics. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 60_000})
+    void drainsABacklogOverARoundTripOf300Millis(int ageMillis) {
+        List<String> names = IntStream.range(0, 800).mapToObj(index -> "robot-" + index).toList();
+        fixture.publishUpdate(ViewUpdate.newBuilder()
+                .setFleet(FleetTable.newBuilder()
+                        .addSites(FleetTable.Site.getDefaultInstance())
+                        .addAllCohorts(Collections.nCopies(2, FleetTable.Cohort.getDefaultInstance()))
+                        .addAllRobotNames(names)
+                        .addAllRobotCohortIds(Collections.nCopies(names.size(), 1))));
+        fixture.runForMillis(100);
+        List<GatewayFixture.Robot> robots = new ArrayList<>();
+        for (String name : names) {
+            robots.add(fixture.connectRobot(name));
+            if (robots.size() % 100 == 0) {
+                // Prevents the idle timeout.
+                robots.forEach(sender -> sender.sendFrame(ReportFrame.newBuilder()));
+            }
+        }
+        fixture.simulation.getNetwork().setLatency("server", Duration.ofMillis(200));
+        fixture.runForMillis(500);
+        fixture.ingestRequests.clear();
+        ByteString reports =
+                ReportCodec.encode(Collections.nCopies(2000, new HealthReport(100, true, 0, 0, 0, 0, 1)));
+        ReportFrame.Builder frame = ReportFrame.newBuilder();
+        for (int index = 0; index < 2; index++) {
+            frame.addBlocksBuilder()
+                    .setBootId(5)
+                    .setFirstSequence(2 + 2000L * index)
+                    .setReportCount(2000)
+                    .setAgeMillis(ageMillis)
+                    .setReports(reports);
+        }
+
+        robots.forEach(sender -> sender.sendFrame(frame));
+        fixture.runForMillis(1500);
+
+        assertThat(fixture.ingestRequests.stream()
+                        .mapToLong(request -> request.getReportBatch().getBody().size())
+                        .sum())
+                .isGreaterThan(2L * names.size() * reports.size());
     }
 
     @Test

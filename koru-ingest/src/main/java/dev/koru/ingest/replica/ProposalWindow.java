@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class ProposalWindow {
     static final long INTERVAL_MILLIS = 40;
     static final long LINGER_MILLIS = 10;
-    static final int MAX_HELD_BYTES = BulkLane.MAX_PROPOSED_BYTES;
+    static final int MAX_HELD_BYTES = BulkWindow.MIN_BYTES / 2;
 
     private final EventLoop eventLoop;
     private final Deque<Runnable> heldProposals = new ArrayDeque<>();

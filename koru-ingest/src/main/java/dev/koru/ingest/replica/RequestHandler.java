@@ -37,7 +37,7 @@ final class RequestHandler {
     private final ReplicaPlacement placement;
     private final ReportExporter exporter;
     private final BlockingWorker exportWorker;
-    private final BulkLane bulkLane = new BulkLane();
+    private final BulkLane bulkLane;
     private final HeldRequests heldRequests = new HeldRequests();
 
     RequestHandler(
@@ -57,6 +57,7 @@ final class RequestHandler {
         this.placement = placement;
         this.exporter = exporter;
         this.exportWorker = exportWorker;
+        bulkLane = new BulkLane(context.eventLoop()::getTimeMillis);
     }
 
     /** The future completes on the partition's event loop, and reports every failure as a response status. */

@@ -14,12 +14,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class BulkLaneTest {
-    private final BulkLane lane = new BulkLane();
+    private final BulkLane lane = new BulkLane(() -> 0);
     private final CompletableFuture<String> firstCommit = new CompletableFuture<>();
 
     @BeforeEach
     void fillTheLog() {
-        lane.submitBatch(BulkLane.MAX_PROPOSED_BYTES, () -> firstCommit);
+        lane.submitBatch(BulkWindow.MIN_BYTES, () -> firstCommit);
     }
 
     @Test
