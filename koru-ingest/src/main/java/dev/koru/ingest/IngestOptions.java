@@ -10,7 +10,7 @@ import java.util.Optional;
  * The local settings of an ingest node.
  *
  * @param segmentBytes the uncompressed size at which a leader seals the open segment
- * @param reservedDiskBytes the bulk lane stops below this much free space, which is left to summaries and decisions
+ * @param reservedDiskBytes a replica writes no segments below this much free space, which is left to the logs
  * @param archive opens the directory that receives a copy of each sealed segment; it runs on a worker, and may fail
  */
 public record IngestOptions(

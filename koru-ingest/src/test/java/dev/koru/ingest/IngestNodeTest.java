@@ -201,9 +201,10 @@ class IngestNodeTest {
     }
 
     @Test
-    void stopsOnlyTheBulkLaneWhileDiskSpaceIsLow() {
+    void stopsOnlyTheBulkLaneWhileDiskSpaceIsLowOnAMajority() {
+        cluster.getDisk("b").setFreeBytes(IngestCluster.OPTIONS.reservedDiskBytes() - 1);
         cluster.getDisk("c").setFreeBytes(IngestCluster.OPTIONS.reservedDiskBytes() - 1);
-        cluster.waitForStatus(status -> status.getBulkLaneStopReason().startsWith("c: free disk space"));
+        cluster.waitForStatus(status -> status.getBulkLaneStopReason().contains(": free disk space"));
 
         CompletableFuture<IngestResponse> bulk = cluster.createClient()
                 .send(() -> IngestRequest.newBuilder()

@@ -30,6 +30,11 @@ public final class FeatureLevels {
         return Math.max(FIRST, settings.getFeatureLevel());
     }
 
+    /** Returns whether a partition at {@code featureLevel} continues while a minority of its replicas cannot write segments. */
+    public static boolean supportsSkippedSegments(int featureLevel) {
+        return featureLevel >= SEVENTH;
+    }
+
     /** Returns whether nodes have regions, by which replicas are placed. */
     public static boolean supportsRegions(ClusterSettings settings) {
         return getCommittedLevel(settings) >= SEVENTH;

@@ -182,6 +182,7 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
     private void runMaintenance() {
         store.runMaintenance(
                 ids -> archiver.map(archive -> archive.confirmArchived(ids)).orElse(ids));
+        store.skipSegments(new StorageQuorum(log, statuses)::isWrittenOnMajority);
         archiver.ifPresent(SegmentArchiver::archiveSegments);
         placement.followTopology();
         fetcher.repairSegments();

@@ -25,6 +25,7 @@ final class ReplicaPlacement {
     private final ReplicaStatuses statuses;
     private String selectedLeaderName = "";
     private int selectionCount;
+    private long polledCommitIndex;
 
     ReplicaPlacement(ReplicaContext context, PartitionLog log, ReplicaStatuses statuses) {
         this.context = context;
@@ -83,7 +84,7 @@ final class ReplicaPlacement {
                 .setPartitionCount(log.getState().getSplits().getPartitionCount())
                 .addAllReplicas(replicas)
                 .setFullyReplicated(fullyReplicated)
-                .setBulkLaneStopReason(statuses.findStorageProblem().orElse(""))
+                .setBulkLaneStopReason(new StorageQuorum(log, statuses).findStopReason().orElse(""))
                 .build();
     }
 
@@ -93,10 +94,12 @@ final class ReplicaPlacement {
                 .filter(status -> log.isLeader()
                         && isActive(status)
                         && status.getControllerReachable()
-                        && status.getStorageProblem().isEmpty())
+                        && status.getStorageProblem().isEmpty()
+                        && keepsUpWithLog(status.getNodeName()))
                 .map(ReplicaStatus::getNodeName)
                 .findFirst()
                 .orElse(context.getNodeName());
+        polledCommitIndex = log.getGroup().getStatus().commitIndex();
         selectionCount = bestName.equals(selectedLeaderName) ? selectionCount + 1 : 1;
         selectedLeaderName = bestName;
         int requiredCount =
@@ -107,6 +110,12 @@ final class ReplicaPlacement {
                 log.getGroup().transferLeadership(bestName);
             }
         }
+    }
+
+    /** A transfer to a replica with a slow disk would block the partition until its timeout, at every attempt. */
+    private boolean keepsUpWithLog(String nodeName) {
+        return log.getGroup().getStatus().members().stream()
+                .anyMatch(member -> member.nodeName().equals(nodeName) && member.matchIndex() >= polledCommitIndex);
     }
 
     /** The topology in a node's configuration file can be outdated. */

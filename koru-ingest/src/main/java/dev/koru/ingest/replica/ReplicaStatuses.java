@@ -1,5 +1,6 @@
 package dev.koru.ingest.replica;
 
+import java.util.stream.Stream;
 import dev.koru.consensus.LogStatus;
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.segment.SegmentArchiver;
@@ -111,6 +112,7 @@ final class ReplicaStatuses {
                 .setStoredReportCount(coverage.storedReportCount())
                 .setMissingSegmentCount(coverage.missingSegments().size())
                 .addAllStoredSegmentRanges(coverage.storedNumbers().toBounds())
+                .addAllUnwrittenSegmentNumbers(store.listUnwrittenNumbers())
                 .setFirstSegmentNumber(store.getCatalog().getFirstSegmentNumber())
                 .setStorageProblem(store.getStorageProblem())
                 .setArchiveProblem(archiver.map(SegmentArchiver::getProblem).orElse(""))
@@ -137,15 +139,13 @@ final class ReplicaStatuses {
                 });
     }
 
-    /** Returns the storage problem of any reachable replica, since every replica must store what the leader admits. */
-    Optional<String> findStorageProblem() {
-        if (!store.getStorageProblem().isEmpty()) {
-            return Optional.of(context.getNodeName() + ": " + store.getStorageProblem());
-        }
-        return peerStatuses.values().stream()
+    /** Returns the statuses of the reachable replicas that cannot store more reports. */
+    List<ReplicaStatus> listStorageProblems() {
+        return Stream.concat(
+                        store.getStorageProblem().isEmpty() ? Stream.empty() : Stream.of(getLocalStatus()),
+                        peerStatuses.values().stream())
                 .filter(status -> !status.getStorageProblem().isEmpty())
-                .map(status -> status.getNodeName() + ": " + status.getStorageProblem())
-                .findFirst();
+                .toList();
     }
 
     void closeConnections() {

@@ -37,6 +37,7 @@ final class RequestHandler {
     private final ReplicaPlacement placement;
     private final ReportExporter exporter;
     private final BlockingWorker exportWorker;
+    private final StorageQuorum storageQuorum;
     private final BulkLane bulkLane;
     private final HeldRequests heldRequests = new HeldRequests();
 
@@ -57,6 +58,7 @@ final class RequestHandler {
         this.placement = placement;
         this.exporter = exporter;
         this.exportWorker = exportWorker;
+        storageQuorum = new StorageQuorum(log, statuses);
         bulkLane = new BulkLane(context.eventLoop()::getTimeMillis);
     }
 
@@ -183,7 +185,7 @@ final class RequestHandler {
     private CompletableFuture<ApplyResult> storeReports(Batch batch, long arrivalMillis) {
         return bulkLane.submitBatch(
                         batch.getBody().size(),
-                        () -> statuses.findStorageProblem()
+                        () -> storageQuorum.findStopReason()
                                 .map(Responses::<ApplyResult>deferRequest)
                                 .orElseGet(() -> log.proposeBatch(
                                         batch, arrivalMillis, PartitionEntry.newBuilder()::setReportBatch)))

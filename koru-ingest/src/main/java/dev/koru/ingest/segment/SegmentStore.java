@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SegmentStore implements SegmentSink {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentStore.class);
-    /** More unwritten segments than this stop the bulk lane, which bounds their memory. */
+    /** More unwritten segments than this are a storage problem. */
     private static final int MAX_PENDING_SEGMENTS = 2;
 
     private static final long SCRUB_PERIOD_MILLIS = 10_000;
@@ -86,6 +86,9 @@ public final class SegmentStore implements SegmentSink {
     @Override
     public BlockingWorker.Task<List<UnwrittenSegment>> capturePendingWrites() {
         List<PendingSegment> captured = List.copyOf(pendingSegments);
+        if (isBelowReserve()) {
+            return () -> captured.stream().map(PendingSegment::toUnwritten).toList();
+        }
         return () -> {
             List<UnwrittenSegment> unwritten = new ArrayList<>();
             for (PendingSegment segment : captured) {
@@ -163,7 +166,7 @@ public final class SegmentStore implements SegmentSink {
 
     /** Returns why this replica cannot store more reports, or the empty string. */
     public String getStorageProblem() {
-        if (freeBytes < reservedBytes) {
+        if (isBelowReserve()) {
             return "free disk space is " + (freeBytes >> 20) + " MiB, below the reserve of " + (reservedBytes >> 20)
                     + " MiB";
         }
@@ -197,6 +200,25 @@ public final class SegmentStore implements SegmentSink {
                 });
     }
 
+    public List<Long> listUnwrittenNumbers() {
+        return pendingSegments.stream().map(segment -> segment.getId().number()).toList();
+    }
+
+    /**
+     * During a storage problem, discards the unwritten segments that {@code isStoredElsewhere} accepts. They then count as
+     * missing. The newest one stays, because only a write can show that a failure has ended.
+     */
+    public void skipSegments(Predicate<SegmentId> isStoredElsewhere) {
+        List<PendingSegment> skipped = pendingSegments.stream()
+                .limit(getStorageProblem().isEmpty() ? 0 : Math.max(0, pendingSegments.size() - 1))
+                .skip(writing ? 1 : 0)
+                .filter(segment -> isStoredElsewhere.test(segment.getId()))
+                .toList();
+        if (pendingSegments.removeAll(skipped)) {
+            coverage = null;
+        }
+    }
+
     public CompletableFuture<?> deleteAll() {
         pendingSegments.clear();
         return worker.submitAction(files::deleteAll);
@@ -208,6 +230,10 @@ public final class SegmentStore implements SegmentSink {
         writeListener = onWritten;
     }
 
+    private boolean isBelowReserve() {
+        return freeBytes < reservedBytes;
+    }
+
     private Optional<PendingSegment> findPendingSegment(SegmentId id) {
         return pendingSegments.stream()
                 .filter(segment -> segment.getId().equals(id))
@@ -216,7 +242,7 @@ public final class SegmentStore implements SegmentSink {
 
     private void writeNextSegment() {
         PendingSegment segment = pendingSegments.peek();
-        if (writing || segment == null) {
+        if (writing || segment == null || isBelowReserve()) {
             return;
         }
         writing = true;
