@@ -116,7 +116,8 @@ class WideAreaTest {
     /** Each round trip is within a third of {@code roundTripMillis}. */
     private static SimulatedGroup createGroup(long seed, int voterCount, int roundTripMillis) {
         SimulatedGroup group = new SimulatedGroup(seed, voterCount);
-        group.getNetwork().setLatency(Duration.ofMillis(roundTripMillis).multipliedBy(2).dividedBy(3));
+        group.getNetwork()
+                .setLatency(Duration.ofMillis(roundTripMillis).multipliedBy(2).dividedBy(3));
         return group;
     }
 }

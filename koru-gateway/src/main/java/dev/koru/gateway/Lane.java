@@ -1,6 +1,5 @@
 package dev.koru.gateway;
 
-import java.util.function.IntSupplier;
 import dev.koru.cluster.PartitionClient;
 import dev.koru.protocol.report.BatchWriter;
 import dev.koru.protocol.wire.Batch;
@@ -15,6 +14,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**

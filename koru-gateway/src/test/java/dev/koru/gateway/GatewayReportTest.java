@@ -201,7 +201,7 @@ class GatewayReportTest {
                 .filteredOn(IngestRequest::hasReportBatch)
                 .flatMap(GatewayReportTest::listFirstSequences)
                 .contains(1L, 40L)
-.doesNotContain(33L, 39L);
+                .doesNotContain(33L, 39L);
     }
 
     private static List<Long> listFirstSequences(IngestRequest request) throws IOException {

@@ -1,23 +1,23 @@
 package dev.koru.gateway;
 
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Collections;
-import java.time.Duration;
-import dev.koru.protocol.wire.ViewUpdate;
-import dev.koru.protocol.wire.ReportFrame;
-import dev.koru.protocol.wire.FleetTable;
-import dev.koru.protocol.report.ReportCodec;
-import dev.koru.protocol.report.HealthReport;
-import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.report.ReportCodec;
 import dev.koru.protocol.wire.Acknowledgement;
+import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.IngestRequest;
+import dev.koru.protocol.wire.ReportFrame;
+import dev.koru.protocol.wire.ViewUpdate;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PartitionLinkTest {
     private final GatewayFixture fixture = new GatewayFixture();
@@ -50,7 +50,8 @@ class PartitionLinkTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 60_000})
     void drainsABacklogOverARoundTripOf300Millis(int ageMillis) {
-        List<String> names = IntStream.range(0, 800).mapToObj(index -> "robot-" + index).toList();
+        List<String> names =
+                IntStream.range(0, 800).mapToObj(index -> "robot-" + index).toList();
         fixture.publishUpdate(ViewUpdate.newBuilder()
                 .setFleet(FleetTable.newBuilder()
                         .addSites(FleetTable.Site.getDefaultInstance())
@@ -69,8 +70,7 @@ class PartitionLinkTest {
         fixture.simulation.getNetwork().setLatency("server", Duration.ofMillis(200));
         fixture.runForMillis(500);
         fixture.ingestRequests.clear();
-        ByteString reports =
-                ReportCodec.encode(Collections.nCopies(2000, new HealthReport(100, true, 0, 0, 0, 0, 1)));
+        ByteString reports = ReportCodec.encode(Collections.nCopies(2000, new HealthReport(100, true, 0, 0, 0, 0, 1)));
         ReportFrame.Builder frame = ReportFrame.newBuilder();
         for (int index = 0; index < 2; index++) {
             frame.addBlocksBuilder()

@@ -1,10 +1,10 @@
 package dev.koru.ingest;
 
-import dev.koru.protocol.wire.ReplicaStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
+import dev.koru.protocol.wire.ReplicaStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -42,7 +42,16 @@ class FailingDiskTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"BELOW_RESERVE, a", "BELOW_RESERVE, c", "FULL, a", "FULL, c", "SLOW, a", "SLOW, c", "STALLED, a", "STALLED, c"})
+    @CsvSource({
+        "BELOW_RESERVE, a",
+        "BELOW_RESERVE, c",
+        "FULL, a",
+        "FULL, c",
+        "SLOW, a",
+        "SLOW, c",
+        "STALLED, a",
+        "STALLED, c"
+    })
     void storesReportsBesideOneFailingDiskAndRepairsItLater(Fault fault, String nodeName) throws IOException {
         injectFault(fault, nodeName);
         storeBatches(100);

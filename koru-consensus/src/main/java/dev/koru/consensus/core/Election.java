@@ -153,7 +153,8 @@ final class Election {
         boolean isGranted = !hasLeader && state.isTermDurable() && canSupport(state.term + 1, candidateLastId);
         sendVote(request, isGranted);
         if (isGranted && !hasYielded && (preVotes.isEmpty() || hasPriority(request.getSender(), candidateLastId))) {
-            // With a long round trip, most pre-votes cross, and both rivals would win theirs and split the vote. Yielding only
+            // With a long round trip, most pre-votes cross, and both rivals would win theirs and split the vote.
+            // Yielding only
             // once keeps a rival that hears no responses from blocking the election.
             hasYielded = true;
             preVotes.clear();

@@ -263,7 +263,8 @@ public final class RaftNode {
 
     /** The leader still counts as silent, because it does no work. */
     private void onBusyNotice(RaftMessage notice) {
-        if (follower != null && Objects.equals(notice.getSender(), state.leaderId)
+        if (follower != null
+                && Objects.equals(notice.getSender(), state.leaderId)
                 && notice.getGeneration() == state.generation
                 && notice.getTerm() == state.term) {
             follower.recordContact();

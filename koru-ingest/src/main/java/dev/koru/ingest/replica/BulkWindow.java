@@ -38,7 +38,8 @@ final class BulkWindow {
         baseLatencyMillis = Math.min(baseLatencyMillis, latencyMillis);
         long targetMillis = baseLatencyMillis * 3 / 2 + QUEUE_MILLIS;
         // Over one round trip, the window is multiplied by targetMillis / latencyMillis, and at most doubled.
-        long changeBytes = Math.min(batchBytes, batchBytes * (targetMillis - latencyMillis) / Math.max(1, latencyMillis));
+        long changeBytes =
+                Math.min(batchBytes, batchBytes * (targetMillis - latencyMillis) / Math.max(1, latencyMillis));
         if (changeBytes < 0 || isWindowFull) {
             sizeBytes = Math.max(MIN_BYTES, Math.min(MAX_BYTES, sizeBytes + changeBytes));
         }

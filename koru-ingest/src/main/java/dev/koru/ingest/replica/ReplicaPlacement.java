@@ -84,7 +84,8 @@ final class ReplicaPlacement {
                 .setPartitionCount(log.getState().getSplits().getPartitionCount())
                 .addAllReplicas(replicas)
                 .setFullyReplicated(fullyReplicated)
-                .setBulkLaneStopReason(new StorageQuorum(log, statuses).findStopReason().orElse(""))
+                .setBulkLaneStopReason(
+                        new StorageQuorum(log, statuses).findStopReason().orElse(""))
                 .build();
     }
 

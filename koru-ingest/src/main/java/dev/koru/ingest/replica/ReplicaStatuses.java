@@ -1,6 +1,5 @@
 package dev.koru.ingest.replica;
 
-import java.util.stream.Stream;
 import dev.koru.consensus.LogStatus;
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.segment.SegmentArchiver;
@@ -20,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** This replica's status, and the last polled status of each of its peers. */
 final class ReplicaStatuses {

@@ -185,7 +185,8 @@ final class RequestHandler {
     private CompletableFuture<ApplyResult> storeReports(Batch batch, long arrivalMillis) {
         return bulkLane.submitBatch(
                         batch.getBody().size(),
-                        () -> storageQuorum.findStopReason()
+                        () -> storageQuorum
+                                .findStopReason()
                                 .map(Responses::<ApplyResult>deferRequest)
                                 .orElseGet(() -> log.proposeBatch(
                                         batch, arrivalMillis, PartitionEntry.newBuilder()::setReportBatch)))

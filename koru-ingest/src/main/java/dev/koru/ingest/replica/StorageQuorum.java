@@ -31,10 +31,12 @@ final class StorageQuorum {
                 || (holdsForMajority(status -> status.getState() == ReplicaStatus.State.STATE_ACTIVE
                                 && status.getStorageProblem().isEmpty())
                         && failing.stream()
-                                .allMatch(status -> status.getUnwrittenSegmentNumbersCount() <= MAX_UNWRITTEN_SEGMENT_COUNT));
+                                .allMatch(status ->
+                                        status.getUnwrittenSegmentNumbersCount() <= MAX_UNWRITTEN_SEGMENT_COUNT));
         return continues
                 ? Optional.empty()
-                : Optional.of(failing.get(0).getNodeName() + ": " + failing.get(0).getStorageProblem());
+                : Optional.of(
+                        failing.get(0).getNodeName() + ": " + failing.get(0).getStorageProblem());
     }
 
     /** A peer's unwritten copy does not count, because two replicas could each discard theirs in favour of the other's. */
@@ -48,6 +50,11 @@ final class StorageQuorum {
     private boolean holdsForMajority(Predicate<ReplicaStatus> condition) {
         List<String> voterNames = log.getGroup().getStatus().getVoterNames();
         return FeatureLevels.supportsSkippedSegments(log.getState().getFeatureLevel())
-                && 2 * voterNames.stream().map(statuses::getStatus).filter(condition).count() > voterNames.size();
+                && 2
+                                * voterNames.stream()
+                                        .map(statuses::getStatus)
+                                        .filter(condition)
+                                        .count()
+                        > voterNames.size();
     }
 }
