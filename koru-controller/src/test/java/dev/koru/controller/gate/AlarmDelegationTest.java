@@ -12,6 +12,7 @@ import dev.koru.controller.testing.EdgeNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,13 +64,25 @@ class AlarmDelegationTest {
         runWithSlowGateUntil(cluster.getApi(leader).rollouts().planRollout(spec)::isDone);
         cluster.runSeconds(STALL_SECONDS + 3);
 
+        List<String> promotedDigests = listDesiredDigests();
         edge.setTakeoverFactors(cohortId -> 200);
         stallGate();
         cluster.runSeconds(STALL_SECONDS - 1);
 
         assertThat(edge.getReceivedOrders()).isEmpty();
+        assertThat(listDesiredDigests()).isEqualTo(promotedDigests);
+
+        // The leader withdraws the model at once. Its random draws decide when that becomes a rollback.
         cluster.runSeconds(2);
+        assertThat(listDesiredDigests()).isNotEqualTo(promotedDigests);
+        cluster.runSeconds(1);
         assertThat(edge.getReceivedOrders()).isNotEmpty();
+    }
+
+    private List<String> listDesiredDigests() {
+        return IntStream.range(0, edge.getView().fleet().getCohortsCount())
+                .mapToObj(edge::getDesiredDigest)
+                .toList();
     }
 
     private void requestAdvance() {
