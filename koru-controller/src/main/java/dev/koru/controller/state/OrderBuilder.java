@@ -125,9 +125,13 @@ public final class OrderBuilder {
         return omissions;
     }
 
-    /** Returns whether {@code command} is the rollback of a rollout whose cohorts have only robots that never enrolled. */
+    /**
+     * Returns whether {@code command} is the rollback of a rollout whose cohorts have only robots that never enrolled. It is
+     * false if {@code state} lacks the rollout, as when its start depends on a revert at the end of the log.
+     */
     public static boolean lacksEnrolledRobots(ControllerState state, Command command) {
-        if (!command.hasRollBack()) {
+        if (!command.hasRollBack()
+                || Rollouts.findIndex(state, command.getRollBack().getRollout()).isEmpty()) {
             return false;
         }
         RolloutRecord rollout = Rollouts.getRollout(state, command.getRollBack().getRollout());

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /** Queries on rollouts. Each returned set is a new instance. */
 public final class Rollouts {
@@ -29,12 +30,17 @@ public final class Rollouts {
 
     /** An id takes precedence, so a rollout that is named like the id of another cannot receive its decisions. */
     public static int getIndex(ControllerStateOrBuilder state, String nameOrId) {
+        return findIndex(state, nameOrId)
+                .orElseThrow(() -> ApiException.notFound("rollout " + Validation.quote(nameOrId) + " does not exist"));
+    }
+
+    static OptionalInt findIndex(ControllerStateOrBuilder state, String nameOrId) {
         List<RolloutRecord> rollouts = state.getRolloutsList();
-        return Lists.findIndex(rollouts, rollout -> formatId(rollout).equals(nameOrId))
-                .orElseGet(() -> Lists.findIndex(
-                                rollouts, rollout -> rollout.getName().equals(nameOrId))
-                        .orElseThrow(() ->
-                                ApiException.notFound("rollout " + Validation.quote(nameOrId) + " does not exist")));
+        OptionalInt index =
+                Lists.findIndex(rollouts, rollout -> formatId(rollout).equals(nameOrId));
+        return index.isPresent()
+                ? index
+                : Lists.findIndex(rollouts, rollout -> rollout.getName().equals(nameOrId));
     }
 
     /**
