@@ -23,6 +23,11 @@
     </dependency>
     <dependency>
       <groupId>dev.koru</groupId>
+      <artifactId>koru-count</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.koru</groupId>
       <artifactId>koru-api</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>dev.koru</groupId>
+      <artifactId>koru-count</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.koru</groupId>
       <artifactId>koru-transfer</artifactId>
       <version>${project.version}</version>
     </dependency>

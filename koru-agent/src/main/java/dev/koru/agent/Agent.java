@@ -13,6 +13,7 @@ import dev.koru.agent.storage.SpoolBlock;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.Acknowledgement;
+import dev.koru.protocol.wire.Capability;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.GrantRequest;
@@ -198,6 +199,7 @@ public final class Agent {
     }
 
     private void updateSite() {
+        collector.setCohort(supervisor.getState().getCohortId());
         if (supervisor.getState().hasSiteId()) {
             collector.setSite(new SpoolBlock.Site(
                     supervisor.getState().getSiteId(), supervisor.getState().getSiteName()));
@@ -209,6 +211,7 @@ public final class Agent {
         public Hello.Builder createHello() {
             Hello.Builder hello = Hello.newBuilder()
                     .setBootId(bootId)
+                    .addCapabilities(Capability.CAPABILITY_ACTIVATIONS)
                     .setHighestStamp(supervisor.getState().getHighestStamp());
             ModelSlot knownGood = supervisor.getState().getKnownGood();
             if (knownGood.hasCohortId()) {
@@ -233,11 +236,13 @@ public final class Agent {
 
         @Override
         public void onConnected() {
+            collector.getActivationCounter().onConnected();
             sender.onConnected();
         }
 
         @Override
         public void onDisconnected() {
+            collector.getActivationCounter().onDisconnected();
             sender.onDisconnected();
         }
 
@@ -245,6 +250,7 @@ public final class Agent {
         public void onMessage(GatewayMessage message, boolean current) {
             if (message.hasAcknowledgement()) {
                 Acknowledgement acknowledgement = message.getAcknowledgement();
+                collector.getActivationCounter().onAcknowledgement(acknowledgement);
                 if (eventLoop.getTimeMillis() >= statusRefreshMillis) {
                     statusRefreshMillis = eventLoop.getTimeMillis() + STATUS_PERIOD_MILLIS;
                     supervisor.refreshStatus();

@@ -46,6 +46,7 @@ import dev.koru.controller.service.ReplicaReplacer;
 import dev.koru.controller.state.Generations;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.controller.state.SurvivingState;
+import dev.koru.count.FleetCounts;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.Environment;
@@ -57,6 +58,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -71,9 +74,11 @@ public final class Controller {
 
     private final Replica replica;
     private final ModelFileMonitor modelFiles;
+    private final GateRunner gateRunner;
     private final ControllerApi api;
 
-    private Controller(Replica replica, ModelFileMonitor modelFiles, ControllerApi api) {
+    private Controller(Replica replica, ModelFileMonitor modelFiles, GateRunner gateRunner, ControllerApi api) {
+        this.gateRunner = gateRunner;
         this.modelFiles = modelFiles;
         this.replica = replica;
         this.api = api;
@@ -192,6 +197,7 @@ public final class Controller {
         return new Controller(
                 replica,
                 modelFiles,
+                gateRunner,
                 new ApiServices(
                         new FleetService(requests, options.maxHeapBytes()),
                         new ModelService(
@@ -209,6 +215,11 @@ public final class Controller {
                         new EnrollmentService(requests, partitions, context.trustRoots(), options.robotAuthority()),
                         new PolicyService(requests, context.trustRoots()),
                         new WebhookService(requests)));
+    }
+
+    /** See {@link GateRunner#readCounts}. */
+    public <T> CompletableFuture<T> readCounts(Function<FleetCounts, T> reader) {
+        return gateRunner.readCounts(reader);
     }
 
     public ControllerApi getApi() {

@@ -1,6 +1,7 @@
 package dev.koru.count;
 
 import dev.koru.count.proto.CountUpdate;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -35,6 +36,8 @@ public final class CohortCounts {
 
     private Subscription[] subscriptions = new Subscription[0];
     private @Nullable RobotCounter robotCounter;
+    private @Nullable DistinctFilter unstoredEventFilter;
+    private boolean usesGatewayGauges;
     private int publishedDeferredSilenceCount;
     private boolean known;
     private long generation;
@@ -120,7 +123,7 @@ public final class CohortCounts {
      */
     public long getDebounceMillis(int metricId) {
         double meanGapSeconds = (getWorkingSeconds() + PRIOR_WORKING_SECONDS) / (double) (getEventCount(metricId) + 1);
-        return Math.round(Math.min(TrackedRobot.DEBOUNCE_MILLIS, 1000 * MAX_DEBOUNCED_SHARE * meanGapSeconds));
+        return Math.round(Math.min(Debounce.MAX_MILLIS, 1000 * MAX_DEBOUNCED_SHARE * meanGapSeconds));
     }
 
     public long getDebouncedCount(int metricId) {
@@ -175,7 +178,7 @@ public final class CohortCounts {
 
     /** Returns how many events one {@link IncidentKind#RECOUNT} stands for: those that the debounce has room for in its minute, less one. */
     public double getRecountWeight(int metricId) {
-        return (double) TrackedRobot.RECOUNT_MILLIS
+        return (double) Debounce.RECOUNT_MILLIS
                         / (double) Math.max(MIN_WEIGHED_DEBOUNCE_MILLIS, getDebounceMillis(metricId))
                 - 1;
     }
@@ -218,6 +221,46 @@ public final class CohortCounts {
     void addStaleEvents(int metricId, long modelId, long count, long occurredMillis) {
         reserveModel(modelId).addStaleEvents(metricId, count, occurredMillis);
         announceIncident(metricId, modelId, IncidentKind.DROPPED);
+    }
+
+    int getId() {
+        return id;
+    }
+
+    /** Applies the distinct filter to a debounced event from a gateway. The partition's result replaces this one. */
+    boolean acceptUnstoredEvent(int robotId, int metricId) {
+        if (unstoredEventFilter == null) {
+            unstoredEventFilter = new DistinctFilter();
+        }
+        return unstoredEventFilter.acceptEvent(robotId, metricId, this, Integer.MAX_VALUE);
+    }
+
+    /** See {@link GatewayGauges}. */
+    void selectGauges(boolean fromGateways) {
+        if (fromGateways || usesGatewayGauges) {
+            usesGatewayGauges = fromGateways;
+            boolean announce = false;
+            for (ModelCounts model : models) {
+                announce |= model.selectGauges(fromGateways);
+            }
+            if (announce) {
+                announceRobotChange();
+            }
+        }
+    }
+
+    /** Announces events that have been added, and returns the debounced ones. {@code increases} has the layout of {@link UnstoredEvents#counts}. */
+    long announceIncreases(int metricId, long modelId, long[] increases) {
+        announceRawEvents(metricId, modelId, increases[UnstoredEvents.RAW_INDEX]);
+        long debouncedCount = 0;
+        for (IncidentKind kind : IncidentKind.STORED) {
+            for (long i = Math.min(increases[kind.ordinal()], MAX_ANNOUNCED_EVENT_COUNT); i > 0; i--) {
+                announceIncident(metricId, modelId, kind);
+                debouncedCount += kind == IncidentKind.RECOUNT ? 0 : 1;
+            }
+        }
+        announceIncident(metricId, modelId, IncidentKind.DROPPED);
+        return debouncedCount;
     }
 
     long getTimeMillis() {
@@ -307,36 +350,39 @@ public final class CohortCounts {
             generation = newGeneration;
         } else if (newGeneration != generation && row.getListsAllModels()) {
             generation = newGeneration;
-            models = new ModelCounts[0];
+            retainModels(List.of());
             known = false;
         }
     }
 
     /**
-     * Copies {@code row}, and announces what it adds. The first row is history, and announces no event.
+     * Copies {@code row}, announces what it adds, and returns the debounced events among that. The first row is history, and announces no event.
      *
-     * @param gapSeconds what the caller passes to {@link #announceGap} next, which covers that much of the row's backlog
+     * @param gapSeconds the time that the caller's next {@link #announceGap} stands for, which covers that much of the row's backlog
+     * @param backlogShare see {@link PartitionStream#getAnnouncedShare}
      */
-    void applyRow(CountUpdate.Cohort row, long clockOffsetMillis, double gapSeconds) {
+    long applyRow(CountUpdate.Cohort row, long clockOffsetMillis, double gapSeconds, double backlogShare) {
         if (row.getListsAllModels()) {
-            models = Arrays.stream(models)
-                    .filter(model ->
-                            row.getModelsList().stream().anyMatch(listed -> listed.getModelId() == model.modelId))
-                    .toArray(ModelCounts[]::new);
+            retainModels(row.getModelsList());
         }
+        long announcedCount = 0;
         for (CountUpdate.Model modelRow : row.getModelsList()) {
             ModelCounts model = reserveModel(modelRow.getModelId());
             boolean announces = known && model.modelId != ModelCounts.RETIRED_MODEL_ID;
             double backlogSeconds = modelRow.getBacklogSeconds() - model.backlogSeconds;
-            if (model.applyWork(modelRow)) {
+            if (model.applyWork(modelRow, usesGatewayGauges)) {
                 announceRobotChange();
             }
             for (CountUpdate.Incidents incidents : modelRow.getIncidentsList()) {
-                applyIncidents(model, incidents, clockOffsetMillis, announces);
+                long[] increases = model.applyIncidents(incidents, clockOffsetMillis);
+                announcedCount += announceIncreases(
+                        incidents.getMetricId(), model.modelId, announces ? increases : new long[increases.length]);
             }
             announceBacklog(
                     model.modelId,
-                    announces ? backlogSeconds - gapSeconds * model.getRobotCount(RobotGauge.WORKING) : 0);
+                    announces
+                            ? backlogShare * (backlogSeconds - gapSeconds * model.getRobotCount(RobotGauge.WORKING))
+                            : 0);
         }
         publishedDeferredSilenceCount = row.getDeferredSilenceCount();
         sums.applyRow(row, known, fleet.getTimeMillis());
@@ -349,6 +395,7 @@ public final class CohortCounts {
             recentTotals.reset(fleet.getTimeMillis());
             announceRobotChange();
         }
+        return announcedCount;
     }
 
     int getMetricIdLimit() {
@@ -359,21 +406,18 @@ public final class CohortCounts {
         return limit;
     }
 
-    private void applyIncidents(
-            ModelCounts model, CountUpdate.Incidents row, long clockOffsetMillis, boolean announces) {
-        int metricId = row.getMetricId();
-        long[] increases = new long[IncidentKind.STORED.size()];
-        Arrays.setAll(
-                increases, kind -> row.getKindCounts(kind) - model.getCount(metricId, IncidentKind.STORED.get(kind)));
-        long rawIncrease = row.getRawCount() - model.getRawCount(metricId);
-        model.applyIncidents(row, clockOffsetMillis);
-        announceRawEvents(metricId, model.modelId, announces ? rawIncrease : 0);
-        for (int kind = 0; announces && kind < increases.length; kind++) {
-            for (long i = Math.min(increases[kind], MAX_ANNOUNCED_EVENT_COUNT); i > 0; i--) {
-                announceIncident(metricId, model.modelId, IncidentKind.STORED.get(kind));
+    /** Forgets the stored counts of the models that {@code rows} omit. */
+    private void retainModels(List<CountUpdate.Model> rows) {
+        List<ModelCounts> retained = new ArrayList<>();
+        for (ModelCounts model : models) {
+            if (rows.stream().anyMatch(row -> row.getModelId() == model.modelId)) {
+                retained.add(model);
+            } else if (model.hasGatewayCounts()) {
+                model.clearStoredCounts();
+                retained.add(model);
             }
         }
-        announceIncident(metricId, model.modelId, IncidentKind.DROPPED);
+        models = retained.toArray(ModelCounts[]::new);
     }
 
     private ModelCounts addModel(long modelId) {

@@ -29,7 +29,7 @@ public final class EventCounter {
     /** An event that is older on arrival is {@link IncidentKind#UNTIMED}, because it comes in a batch. */
     static final long MAX_TIMELY_AGE_MILLIS = 10_000;
 
-    private static final long MAX_CATCH_UP_AGE_MILLIS = 2500;
+    static final long MAX_CATCH_UP_AGE_MILLIS = 2500;
 
     /** See {@link #isStale}. */
     static final long MAX_CURRENT_AGE_MILLIS = 60_000;
@@ -37,6 +37,7 @@ public final class EventCounter {
     /** An incident that cuts its robot's link occurs at most this long before the reports time out. */
     private static final long LINK_CUT_WINDOW_MILLIS = PartitionCounter.SILENCE_TIMEOUT_MILLIS + 5000;
 
+    final StoredCounters storedCounters;
     private final FleetCounts counts;
     private final Map<Integer, TrackedCohort> cohorts = new TreeMap<>();
     private final Set<TrackedRobot> crashedRobots = new LinkedHashSet<>();
@@ -51,6 +52,7 @@ public final class EventCounter {
     /** Creates a counter that writes to {@code counts}, where working robots add working time as its clock advances. */
     public EventCounter(FleetCounts counts) {
         this.counts = counts;
+        storedCounters = new StoredCounters(counts);
     }
 
     /**
@@ -71,6 +73,7 @@ public final class EventCounter {
                 robotsById[robot.id] = null;
             }
         }
+        storedCounters.retainRobots(robotIds::get);
         robotsById = Arrays.copyOf(robotsById, robotIds.length());
         sumOffsetsByCohortId = new int[cohortIds.length()];
         Arrays.fill(sumOffsetsByCohortId, -1);
@@ -194,8 +197,9 @@ public final class EventCounter {
         sharesPostingDelay = shared;
     }
 
-    CountUpdate createUpdate(long sinceVersion) {
-        CountUpdate.Builder update = counts.createUpdate(sinceVersion, true);
+    CountUpdate createUpdate(long sinceVersion, boolean withAllCohorts) {
+        CountUpdate.Builder update = counts.createUpdate(withAllCohorts ? 0 : sinceVersion, true);
+        storedCounters.writeChanges(update, sinceVersion);
         long oldestMillis = Math.min(postedIncidents.getOldestMillis(), postingSchedule.getOldestMillis());
         if (oldestMillis < Long.MAX_VALUE) {
             update.setOldestQueuedMillis(oldestMillis);
@@ -322,7 +326,7 @@ public final class EventCounter {
     }
 
     /** A robot with a steady lag is timely. One that catches up sends the events of many seconds at once. */
-    private static boolean isTimely(TrackedRobot robot, long ageMillis) {
+    static boolean isTimely(TrackedRobot robot, long ageMillis) {
         boolean catchesUp = robot.lastArrivalMillis != TrackedRobot.NEVER
                 && ageMillis > MAX_CATCH_UP_AGE_MILLIS
                 && Math.abs(ageMillis - (robot.lastArrivalMillis - robot.lastSummaryMillis))
@@ -334,17 +338,17 @@ public final class EventCounter {
     private void countEvents(
             TrackedRobot robot, int metricId, long modelId, long occurredMillis, long rawCount, boolean timely) {
         IncidentKind kind = robot.debounceEvent(metricId, occurredMillis);
-        if (kind != IncidentKind.REPEAT) {
+        if (kind == IncidentKind.REPEAT) {
+            kind = IncidentKind.ofBurst(robot.cohort.acceptDistinctEvent(robot, metricId), timely);
+        } else {
             robot.addBurstEvent(metricId, occurredMillis, counts.getTimeMillis());
-        }
-        if (kind == IncidentKind.REPEAT && robot.cohort.acceptDistinctEvent(robot, metricId)) {
-            kind = timely ? IncidentKind.TIMELY : IncidentKind.UNTIMED;
         }
         robot.cohort.counts.addIncident(metricId, modelId, kind, rawCount, occurredMillis);
     }
 
     CounterSnapshot.Builder saveState() {
         CounterSnapshot.Builder state = CounterSnapshot.newBuilder().setCounts(counts.createUpdate(0, false));
+        storedCounters.saveState(state.getCountsBuilder());
         cohorts.values().forEach(cohort -> state.addCohorts(cohort.saveState()));
         postedIncidents.saveState(state);
         postingSchedule.saveState(state);
@@ -353,7 +357,10 @@ public final class EventCounter {
     }
 
     void restoreState(CounterSnapshot state) {
-        counts.applyUpdate(0, state.getCounts(), state.getCounts().getTimeMillis());
+        counts.applyUpdate(
+                0,
+                state.getCounts().toBuilder().clearRobotCounters().build(),
+                state.getCounts().getTimeMillis());
         configure(state.getCohortsList().stream()
                 .map(cohort -> new CountedCohort(
                         cohort.getId(),
@@ -367,6 +374,7 @@ public final class EventCounter {
             cohort.restoreState(saved);
             cohort.robots.stream().filter(TrackedRobot::hasRecentCrash).forEach(crashedRobots::add);
         }
+        storedCounters.restoreState(state.getCounts());
         postedIncidents.restoreState(state);
         postingSchedule.restoreState(state);
         counts.criticalMetrics.restoreState(state);
@@ -383,7 +391,7 @@ public final class EventCounter {
         return seenIds;
     }
 
-    private TrackedRobot getRobot(int robotId) {
+    TrackedRobot getRobot(int robotId) {
         return Objects.requireNonNull(robotsById[robotId]);
     }
 

@@ -1,6 +1,8 @@
 package dev.koru.count;
 
 import dev.koru.count.proto.CountUpdate;
+import dev.koru.protocol.wire.RobotCounters;
+import dev.koru.protocol.wire.RobotGauges;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -12,10 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The latest counts of every cohort. A controller replica has one, which all of its gates read. It is rebuilt from the
- * partitions' updates, so nothing in it is stored. Not thread-safe.
+ * partitions' updates and the gateways' counters, so nothing in it is stored. Not thread-safe.
  */
 public final class FleetCounts {
     static final int FORMAT_VERSION = 1;
+
+    private static final long EXPIRY_PERIOD_MILLIS = 60_000;
 
     final boolean extrapolates;
     final SumTable sums;
@@ -28,6 +32,9 @@ public final class FleetCounts {
     private long[] versionsById = {};
 
     private final Map<Integer, PartitionStream> partitions = new HashMap<>();
+    private final CounterMerger merger = new CounterMerger(this);
+    private final GatewayGauges gatewayGauges = new GatewayGauges(this);
+    private long nextExpiryMillis = Long.MIN_VALUE;
     private long timeMillis;
     private long skippedMillis;
     private long unverifiedMillis;
@@ -43,7 +50,11 @@ public final class FleetCounts {
 
     /** Sets the generation of the log from which a partition's next update comes. A recovery or rebuild raises it, and can lower the counts. */
     public void setGeneration(int partitionId, long generation) {
-        partitions.computeIfAbsent(partitionId, id -> new PartitionStream()).raiseGeneration(generation);
+        PartitionStream partition = partitions.computeIfAbsent(partitionId, id -> new PartitionStream());
+        if (generation > partition.getGeneration()) {
+            merger.removeCounters(counter -> partition.hasCohort(counter.events.cohort.getId()));
+        }
+        partition.raiseGeneration(generation);
     }
 
     /** Applies an update that spent no time in transit. */
@@ -62,20 +73,50 @@ public final class FleetCounts {
         StoredFormat.checkVersion("count update", update.getFormatVersion(), FORMAT_VERSION);
         advanceTime(nowMillis);
         PartitionStream partition = partitions.computeIfAbsent(partitionId, id -> new PartitionStream());
-        if (partition.isStale(update, timeMillis)) {
-            return;
+        // The counts that have overtaken a stale update include its counters.
+        int knownCount = merger.beginUpdate(update);
+        if (!partition.isStale(update, timeMillis)) {
+            applyRows(partitionId, partition, update, ageMillis, knownCount);
         }
-        double gapSeconds = partition.recordUpdate(update, timeMillis);
-        for (CountUpdate.Cohort row : update.getCohortsList()) {
-            boolean moves = !partition.hasCohort(row.getCohortId());
-            if (!moves || moveCohort(row.getCohortId(), partitionId, partition)) {
-                getCohort(row.getCohortId()).adoptGeneration(partition.getGeneration(), row, moves);
-                getCohort(row.getCohortId()).applyRow(row, timeMillis - ageMillis - update.getTimeMillis(), gapSeconds);
+        merger.finishUpdate();
+    }
+
+    /**
+     * Merges a gateway's copy of a robot's counters, and announces the events that are new. It is ignored until the partition has
+     * published the cohort, because only then the stored counters are known.
+     *
+     * @param transitMillis the time since the gateway sent {@code counters}
+     */
+    public void addCounters(RobotCounters counters, long transitMillis) {
+        merger.addCounters(counters, transitMillis + counters.getAgeMillis(), isDelayed(counters.getCohortId()));
+    }
+
+    /** Replaces the gauges of one thread of a gateway. They take effect with the next {@link #setDelayedPartitions}. */
+    public void setGatewayGauges(String gatewayName, RobotGauges gauges) {
+        gatewayGauges.setGauges(gatewayName, gauges);
+    }
+
+    /** Selects the partitions whose working time comes from the gateways' gauges. Call it several times a second. */
+    public void setDelayedPartitions(Set<Integer> partitionIds) {
+        partitions.forEach((id, partition) -> {
+            partition.delayed = partitionIds.contains(id);
+            partition.delayedMillis = partition.delayed ? timeMillis : partition.delayedMillis;
+        });
+        gatewayGauges.applyGauges(this::isDelayed);
+        if (timeMillis >= nextExpiryMillis) {
+            nextExpiryMillis = timeMillis + EXPIRY_PERIOD_MILLIS;
+            partitions.values().forEach(partition -> merger.removeExpiredCounters(partition, partition.delayedMillis));
+        }
+    }
+
+    /** Returns whether {@link #setDelayedPartitions} has selected the cohort's partition. */
+    public boolean isDelayed(int cohortId) {
+        for (PartitionStream partition : partitions.values()) {
+            if (partition.delayed && partition.hasCohort(cohortId)) {
+                return true;
             }
         }
-        if (gapSeconds > 0) {
-            partition.streamCohortIds().forEach(id -> getCohort(id).announceGap(gapSeconds));
-        }
+        return false;
     }
 
     /** Returns whether the cohort's partition knows {@code modelId} as an unpromoted candidate that has critical events. */
@@ -131,6 +172,9 @@ public final class FleetCounts {
     /** Sets the clock forward or back without any time passing. Close all gates first. */
     public void shiftClock(long shiftMillis) {
         timeMillis += shiftMillis;
+        nextExpiryMillis = timeMillis;
+        merger.shiftClock(shiftMillis);
+        gatewayGauges.shiftClock(shiftMillis);
         partitions.values().forEach(partition -> partition.shiftClock(shiftMillis));
         streamCohorts().forEach(cohort -> cohort.shiftClock(shiftMillis));
     }
@@ -182,6 +226,30 @@ public final class FleetCounts {
             }
         }
         return update;
+    }
+
+    private void applyRows(
+            int partitionId, PartitionStream partition, CountUpdate update, long ageMillis, int knownCount) {
+        double gapSeconds = partition.recordUpdate(update, timeMillis);
+        long announcedCount = 0;
+        for (CountUpdate.Cohort row : update.getCohortsList()) {
+            boolean moves = !partition.hasCohort(row.getCohortId());
+            if (!moves || moveCohort(row.getCohortId(), partitionId, partition)) {
+                CohortCounts cohort = getCohort(row.getCohortId());
+                cohort.adoptGeneration(partition.getGeneration(), row, moves);
+                announcedCount += cohort.applyRow(
+                        row,
+                        timeMillis - ageMillis - update.getTimeMillis(),
+                        gapSeconds,
+                        partition.getAnnouncedShare());
+            }
+        }
+        partition.recordEvents(announcedCount, knownCount);
+        if (gapSeconds > 0) {
+            partition
+                    .streamCohortIds()
+                    .forEach(id -> getCohort(id).announceGap(gapSeconds * partition.getAnnouncedShare()));
+        }
     }
 
     /** Returns false for a row that its partition sent before a split. It would lower the counts, and repeat their events. */

@@ -17,6 +17,11 @@ public enum IncidentKind {
 
     static final List<IncidentKind> STORED = List.of(TIMELY, UNTIMED, REPEAT, RECOUNT);
 
+    /** Returns the kind of an event that began a burst, and is {@code distinct} if it passed the {@link DistinctFilter}. */
+    static IncidentKind ofBurst(boolean distinct, boolean timely) {
+        return distinct ? (timely ? TIMELY : UNTIMED) : REPEAT;
+    }
+
     /** Returns whether the event passed both filters. */
     public boolean isCounted() {
         return this == TIMELY || this == UNTIMED;

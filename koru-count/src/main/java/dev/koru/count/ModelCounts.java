@@ -7,8 +7,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** The cumulative counts of one cohort on one model. */
+/**
+ * The cumulative counts of one cohort on one model. On a controller they include the events that gateways have sent ahead of the
+ * partition, unless a getter says otherwise. The partition's filter can then still move a few of those between the kinds.
+ */
 public final class ModelCounts {
     /** The model under which the counts of evicted models are kept, so that a cohort's totals never fall. */
     static final long RETIRED_MODEL_ID = -1;
@@ -30,6 +34,8 @@ public final class ModelCounts {
     /** A partition publishes working time every 2 s. If it stops, its robots must not seem to work without incidents. */
     private static final long MAX_UPDATE_INTERVAL_MILLIS = 5000;
 
+    private static final UnstoredEvents[] NO_UNSTORED_EVENTS = {};
+
     final long modelId;
     long version;
     double backlogSeconds;
@@ -41,6 +47,16 @@ public final class ModelCounts {
     /** By metric id. Empty unless a rollout of this model has critical events. */
     private Map<Integer, EventTimes> eventTimes = Map.of();
 
+    /** By metric id. Only a controller has any. */
+    private @Nullable UnstoredEvents[] unstoredEvents = NO_UNSTORED_EVENTS;
+
+    // The gauges from the partition and from the gateways. robotCounts has one of them.
+    private int storedReportingCount;
+    private int storedWorkingCount;
+    private int gatewayReportingCount;
+    private int gatewayWorkingCount;
+
+    private boolean published;
     private double workingSeconds;
     private long updatedMillis;
     private long maxExtrapolationMillis = Long.MAX_VALUE;
@@ -76,7 +92,7 @@ public final class ModelCounts {
     }
 
     public long getRawCount(int metricId) {
-        return getValue(metricId, RAW_COUNT);
+        return getCount(metricId, RAW_COUNT);
     }
 
     /** Returns the number of raw events that arrived too late for the statistical tests. No other count has them. */
@@ -86,22 +102,31 @@ public final class ModelCounts {
 
     /** Returns when the most recently added event occurred; 0 if there is none. */
     public long getLastEventMillis(int metricId) {
-        return getValue(metricId, LAST_EVENT_MILLIS);
+        UnstoredEvents unstored = findUnstoredEvents(metricId);
+        return unstored == null || unstored.counters.isEmpty()
+                ? getValue(metricId, LAST_EVENT_MILLIS)
+                : unstored.getLastEventMillis();
     }
 
-    /** Returns the number of raw and stale events. */
+    /** Returns the number of raw and stale events that the partition has stored. */
     public long getTotalCount(int metricId) {
-        return getRawCount(metricId) + getStaleCount(metricId);
+        return getValue(metricId, RAW_COUNT) + getStaleCount(metricId);
+    }
+
+    /** Returns the raw events that {@link #getTotalCount} lacks, of the robots whose latest event occurred in the closed interval. */
+    public long countUnstoredEvents(int metricId, long startMillis, long endMillis) {
+        UnstoredEvents unstored = findUnstoredEvents(metricId);
+        return unstored == null ? 0 : unstored.countRawEvents(startMillis, endMillis);
     }
 
     /**
-     * Returns how many raw and stale events occurred from {@code startMillis} to {@code endMillis} inclusive, without the
+     * Returns how many stored raw and stale events occurred from {@code startMillis} to {@code endMillis} inclusive, without the
      * first {@code skippedCount} that arrived. The keys are their times on the partition's log clock, which no recovery
      * changes. Unless the metric is critical, all have the time of the last.
      */
     public Map<Long, Long> countEventsByLogTime(int metricId, long skippedCount, long startMillis, long endMillis) {
         EventTimes times = eventTimes.getOrDefault(metricId, new EventTimes());
-        long lastMillis = getLastEventMillis(metricId);
+        long lastMillis = getValue(metricId, LAST_EVENT_MILLIS);
         long lastCount = Math.max(0, getTotalCount(metricId) - Math.max(skippedCount, times.getLastNumber()));
         Map<Long, Long> counts = times.countEvents(skippedCount, startMillis, endMillis);
         if (lastCount > 0 && lastMillis >= startMillis && lastMillis <= endMillis) {
@@ -111,18 +136,66 @@ public final class ModelCounts {
     }
 
     long getCount(int metricId, IncidentKind kind) {
-        return getValue(metricId, kind.ordinal());
+        return getCount(metricId, kind.ordinal());
     }
 
     int getPublishedAffectedCount(int metricId) {
-        return (int) getValue(metricId, AFFECTED_ROBOT_COUNT);
+        UnstoredEvents unstored = findUnstoredEvents(metricId);
+        return Math.max(
+                (int) getValue(metricId, AFFECTED_ROBOT_COUNT), unstored == null ? 0 : unstored.counters.size());
     }
 
     /** A partition publishes the count only with events, so it expires when they stop. */
     int getPublishedFloodingCount(int metricId) {
-        return fleet.getTimeMillis() <= getValue(metricId, FLOOD_END_MILLIS)
-                ? (int) getValue(metricId, FLOODING_ROBOT_COUNT)
-                : 0;
+        UnstoredEvents unstored = findUnstoredEvents(metricId);
+        return Math.max(
+                fleet.getTimeMillis() <= getValue(metricId, FLOOD_END_MILLIS)
+                        ? (int) getValue(metricId, FLOODING_ROBOT_COUNT)
+                        : 0,
+                unstored == null ? 0 : unstored.countFloodingRobots(fleet.getTimeMillis()));
+    }
+
+    UnstoredEvents reserveUnstoredEvents(CohortCounts cohort, int metricId) {
+        UnstoredEvents unstored = findUnstoredEvents(metricId);
+        if (unstored == null) {
+            unstored = new UnstoredEvents(cohort);
+            unstoredEvents = Arrays.copyOf(unstoredEvents, Math.max(unstoredEvents.length, metricId + 1));
+            unstoredEvents[metricId] = unstored;
+        }
+        return unstored;
+    }
+
+    /** Returns whether gateways have sent anything that the partition's list of models may lack. */
+    boolean hasGatewayCounts() {
+        return gatewayReportingCount != 0
+                || Arrays.stream(unstoredEvents).anyMatch(unstored -> unstored != null && !unstored.counters.isEmpty());
+    }
+
+    /** Forgets what the partition has published. */
+    void clearStoredCounts() {
+        if (!published) {
+            return;
+        }
+        published = false;
+        values = new long[0];
+        eventTimes = Map.of();
+        Arrays.fill(robotCounts, 0);
+        storedReportingCount = 0;
+        storedWorkingCount = 0;
+        workingSeconds = 0;
+        backlogSeconds = 0;
+    }
+
+    void addGatewayRobots(int reportingCount, int workingCount) {
+        gatewayReportingCount += reportingCount;
+        gatewayWorkingCount += workingCount;
+    }
+
+    /** Takes the gauges of working and reporting robots from the gateways or the partition. Returns whether that must be announced. */
+    boolean selectGauges(boolean fromGateways) {
+        boolean announce = setRobotCount(RobotGauge.WORKING, fromGateways ? gatewayWorkingCount : storedWorkingCount);
+        return setRobotCount(RobotGauge.REPORTING, fromGateways ? gatewayReportingCount : storedReportingCount)
+                || announce;
     }
 
     void addIncident(int metricId, IncidentKind kind, long rawCount, long occurredMillis) {
@@ -237,21 +310,30 @@ public final class ModelCounts {
     }
 
     /** Copies everything but the incidents from {@code row}, and returns whether that must be announced. */
-    boolean applyWork(CountUpdate.Model row) {
-        boolean announce = false;
+    boolean applyWork(CountUpdate.Model row, boolean usesGatewayGauges) {
+        published = true;
+        storedWorkingCount = row.getRobotCounts(RobotGauge.WORKING.ordinal());
+        storedReportingCount = row.getRobotCounts(RobotGauge.REPORTING.ordinal());
+        boolean announce = selectGauges(usesGatewayGauges);
         for (RobotGauge gauge : RobotGauge.ALL) {
-            announce |= changeRobotCount(gauge, row.getRobotCounts(gauge.ordinal()) - getRobotCount(gauge));
+            if (gauge != RobotGauge.WORKING && gauge != RobotGauge.REPORTING) {
+                announce |= setRobotCount(gauge, row.getRobotCounts(gauge.ordinal()));
+            }
         }
-        workingSeconds = row.getWorkingSeconds();
+        workingSeconds = Math.max(usesGatewayGauges ? workingSeconds : 0, row.getWorkingSeconds());
         maxExtrapolationMillis = MAX_UPDATE_INTERVAL_MILLIS;
         backlogSeconds = row.getBacklogSeconds();
         markChanged();
         return announce;
     }
 
-    void applyIncidents(CountUpdate.Incidents row, long clockOffsetMillis) {
+    /** Copies {@code row}, and returns the events that have yet to be announced, in the layout of {@link UnstoredEvents#counts}. */
+    long[] applyIncidents(CountUpdate.Incidents row, long clockOffsetMillis) {
         int offset = reserveMetric(row.getMetricId());
+        long[] increases = new long[RAW_COUNT + 1];
+        increases[RAW_COUNT] = row.getRawCount() - values[offset + RAW_COUNT];
         for (IncidentKind kind : IncidentKind.STORED) {
+            increases[kind.ordinal()] = row.getKindCounts(kind.ordinal()) - values[offset + kind.ordinal()];
             values[offset + kind.ordinal()] = row.getKindCounts(kind.ordinal());
         }
         values[offset + RAW_COUNT] = row.getRawCount();
@@ -260,13 +342,18 @@ public final class ModelCounts {
         values[offset + LAST_EVENT_LOG_MILLIS] = row.getLastEventMillis();
         values[offset + AFFECTED_ROBOT_COUNT] = row.getAffectedRobotCount();
         values[offset + FLOODING_ROBOT_COUNT] = row.getFloodingRobotCount();
-        values[offset + FLOOD_END_MILLIS] = fleet.getTimeMillis() + TrackedRobot.DEBOUNCE_MILLIS;
+        values[offset + FLOOD_END_MILLIS] = fleet.getTimeMillis() + Debounce.MAX_MILLIS;
         values[offset + VERSION] = version;
         if (row.getRetainedTimeCount() > 0) {
             reserveEventTimes(row.getMetricId()).applyRow(row, clockOffsetMillis, version);
         } else if (!eventTimes.isEmpty()) {
             eventTimes.remove(row.getMetricId());
         }
+        UnstoredEvents unstored = findUnstoredEvents(row.getMetricId());
+        if (unstored != null) {
+            unstored.subtractAnnounced(increases);
+        }
+        return increases;
     }
 
     void shiftClock(long shiftMillis) {
@@ -303,6 +390,19 @@ public final class ModelCounts {
             eventTimes = new HashMap<>();
         }
         return eventTimes.computeIfAbsent(metricId, id -> new EventTimes());
+    }
+
+    private boolean setRobotCount(RobotGauge gauge, int count) {
+        return changeRobotCount(gauge, count - getRobotCount(gauge));
+    }
+
+    private long getCount(int metricId, int field) {
+        UnstoredEvents unstored = findUnstoredEvents(metricId);
+        return getValue(metricId, field) + (unstored == null ? 0 : unstored.counts[field]);
+    }
+
+    private @Nullable UnstoredEvents findUnstoredEvents(int metricId) {
+        return metricId < unstoredEvents.length ? unstoredEvents[metricId] : null;
     }
 
     private long getValue(int metricId, int field) {

@@ -49,6 +49,7 @@ public final class PartitionCounter {
 
     private final FleetCounts counts = new FleetCounts(false);
     private final EventCounter events = new EventCounter(counts);
+    private final ActivationTracker activations = new ActivationTracker(counts, events);
     private final Map<String, Integer> handlesByName = new HashMap<>();
     private List<MetricDefinition> customMetrics = List.of();
     private int[] completionMetricIds = {BuiltInMetrics.THROUGHPUT};
@@ -268,7 +269,16 @@ public final class PartitionCounter {
 
     /** Returns what changed since {@link #getVersion} returned {@code sinceVersion}; everything if that is 0. */
     public CountUpdate createUpdate(long sinceVersion) {
-        return events.createUpdate(sinceVersion);
+        return events.createUpdate(sinceVersion, false);
+    }
+
+    /** Like {@link #createUpdate}, with the counts of all cohorts. The robots' counters are far larger, so it has only their changes. */
+    public CountUpdate createCompleteUpdate(long sinceVersion) {
+        return events.createUpdate(sinceVersion, true);
+    }
+
+    public ActivationTracker getActivations() {
+        return activations;
     }
 
     /** Loads the state that {@link #addSummary} reads into the CPU cache. The result has no meaning. */
@@ -318,6 +328,8 @@ public final class PartitionCounter {
                 .filter(metric -> metric.getKind() == MetricDefinition.Kind.KIND_COMPLETIONS)
                 .mapToInt(MetricDefinition::getId)
                 .toArray();
+        activations.setMetrics(Stream.concat(BuiltInMetrics.ALL.stream(), customMetrics.stream())
+                .toList());
         handlesByName.clear();
         for (int index = 0; index < customMetrics.size(); index++) {
             MetricDefinition metric = customMetrics.get(index);
@@ -333,7 +345,7 @@ public final class PartitionCounter {
     }
 
     private void addEvents(TrackedRobot robot, int metricId, long count) {
-        if (count > 0) {
+        if (count > 0 && !activations.hasAddedEvents(metricId)) {
             events.countReportedEvents(robot, metricId, summaryModelId, summaryEndMillis, count);
         }
     }

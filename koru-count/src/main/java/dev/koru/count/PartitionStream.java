@@ -14,6 +14,8 @@ final class PartitionStream {
     /** For this long, data that contradicts newer data was delayed. Later, a recovery or a restore has reset it. */
     private static final long STALE_DATA_TIMEOUT_MILLIS = 60_000;
 
+    private static final double SHARE_DECAY = 0.8;
+
     private final BitSet cohortIds = new BitSet();
     private final BitSet movedCohortIds = new BitSet();
     private List<Long> unpromotedModelIds = List.of();
@@ -24,6 +26,32 @@ final class PartitionStream {
     private long moveMillis;
     private long burstMillis;
     private OptionalLong queueAgeMillis = OptionalLong.empty();
+
+    /** Whether the partition's counts lag, so that the gateways' gauges replace its own. */
+    boolean delayed;
+
+    /** When the partition was last delayed. */
+    long delayedMillis;
+
+    // Decaying counts of the debounced events that updates were the first to bring, and of those that gateways had sent
+    // before.
+    private double announcedCount;
+    private double knownCount;
+
+    /**
+     * Returns the share of recent events that arrived first through the partition. Only these come in a burst after a delay, so only
+     * that share of the late working time must offset one.
+     */
+    double getAnnouncedShare() {
+        return announcedCount + knownCount == 0 ? 1 : announcedCount / (announcedCount + knownCount);
+    }
+
+    void recordEvents(long newAnnouncedCount, long newKnownCount) {
+        if (newAnnouncedCount + newKnownCount > 0) {
+            announcedCount = SHARE_DECAY * announcedCount + (double) newAnnouncedCount;
+            knownCount = SHARE_DECAY * knownCount + (double) newKnownCount;
+        }
+    }
 
     long getGeneration() {
         return generation;
@@ -93,6 +121,7 @@ final class PartitionStream {
     void shiftClock(long shiftMillis) {
         arrivalMillis += shiftMillis;
         moveMillis += shiftMillis;
+        delayedMillis += shiftMillis;
     }
 
     private long computeIntervalMillis(CountUpdate update) {

@@ -51,7 +51,7 @@ final class PostedIncidentQueue {
     static boolean isInBurst(CounterSnapshot.PostedIncident incident, CounterSnapshot.PostedIncident first) {
         return incident.getRobotId() == first.getRobotId()
                 && incident.getMetricId() == first.getMetricId()
-                && incident.getOccurredMillis() - first.getOccurredMillis() < TrackedRobot.DEBOUNCE_MILLIS;
+                && incident.getOccurredMillis() - first.getOccurredMillis() < Debounce.MAX_MILLIS;
     }
 
     long getOldestMillis() {

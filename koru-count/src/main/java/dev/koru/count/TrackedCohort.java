@@ -1,14 +1,12 @@
 package dev.koru.count;
 
 import dev.koru.count.proto.CounterSnapshot;
-import dev.koru.protocol.BuiltInMetrics;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /** The robots of one cohort, the filters that span them, and its history. */
 final class TrackedCohort implements RobotCounter {
-    private static final int MAX_DISTINCT_DEPTH = DistinctFilter.MAX_DEPTH;
     private static final double MAX_VALUE_OVER_MEDIAN = 4;
     private static final double MEDIAN_STEP = 1.002;
 
@@ -18,9 +16,7 @@ final class TrackedCohort implements RobotCounter {
     final List<TrackedRobot> robots = new ArrayList<>();
     final StopTracker stops = new StopTracker();
 
-    /** By metric id, the robots of the latest counted events, newest first. A robot's number is its id plus 1. */
-    private int[] recentRobotNumbers = new int[MAX_DISTINCT_DEPTH * (BuiltInMetrics.CRASH + 1)];
-
+    private final DistinctFilter distinctFilter = new DistinctFilter();
     private double[] medianValues = new double[0];
     private long lastSilenceMillis = TrackedRobot.NEVER;
 
@@ -34,32 +30,16 @@ final class TrackedCohort implements RobotCounter {
 
     /** Records a debounced event, and returns false if its robot had one of the cohort's latest counted events. */
     boolean acceptDistinctEvent(TrackedRobot robot, int metricId) {
-        int offset = metricId * MAX_DISTINCT_DEPTH;
-        if (offset >= recentRobotNumbers.length) {
-            recentRobotNumbers = Arrays.copyOf(recentRobotNumbers, offset + MAX_DISTINCT_DEPTH);
-        }
-        for (int i = DistinctFilter.getDepth(robots.size()) - 1; i >= 0; i--) {
-            if (recentRobotNumbers[offset + i] == robot.id + 1
-                    && i
-                            < DistinctFilter.getDepth(counts.getRobotCount(RobotGauge.REPORTING)
-                                    + counts.getRobotCount(RobotGauge.SILENT))) {
-                return false;
-            }
-        }
-        for (int i = MAX_DISTINCT_DEPTH - 1; i > 0; i--) {
-            recentRobotNumbers[offset + i] = recentRobotNumbers[offset + i - 1];
-        }
-        recentRobotNumbers[offset] = robot.id + 1;
-        return true;
+        return distinctFilter.acceptEvent(robot.id, metricId, counts, robots.size());
     }
 
     int prefetchFilter() {
-        return recentRobotNumbers[recentRobotNumbers.length - 1] + robots.size();
+        return distinctFilter.prefetchRobots() + robots.size();
     }
 
     /** One access point serves many robots, so gaps that start together are one event. */
     boolean acceptSilence(long nowMillis) {
-        if (nowMillis - lastSilenceMillis < TrackedRobot.DEBOUNCE_MILLIS) {
+        if (nowMillis - lastSilenceMillis < Debounce.MAX_MILLIS) {
             return false;
         }
         lastSilenceMillis = nowMillis;
@@ -88,7 +68,7 @@ final class TrackedCohort implements RobotCounter {
         CounterSnapshot.Cohort.Builder state =
                 CounterSnapshot.Cohort.newBuilder().setId(id).setLastSilenceMillis(lastSilenceMillis);
         robots.forEach(robot -> state.addRobots(robot.saveState()));
-        Arrays.stream(recentRobotNumbers).forEach(state::addRecentRobotNumbers);
+        distinctFilter.saveState(state);
         Arrays.stream(medianValues).forEach(state::addMedianValues);
         history.saveState(state);
         return state.build();
@@ -99,9 +79,7 @@ final class TrackedCohort implements RobotCounter {
         for (int i = 0; i < robots.size(); i++) {
             robots.get(i).restoreState(state.getRobots(i));
         }
-        recentRobotNumbers = state.getRecentRobotNumbersList().stream()
-                .mapToInt(Integer::intValue)
-                .toArray();
+        distinctFilter.restoreState(state);
         medianValues = state.getMedianValuesList().stream()
                 .mapToDouble(Double::doubleValue)
                 .toArray();

@@ -2,6 +2,7 @@ package dev.koru.count;
 
 import dev.koru.count.proto.CounterSnapshot;
 import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.wire.ActivationCounts;
 import java.util.Arrays;
 
 /** The state of one robot. It keeps its cohort's {@link RobotGauge}s current, and debounces its own events. */
@@ -11,13 +12,6 @@ final class TrackedRobot {
 
     /** For this long, an event makes its robot affected, and a crash can make it failed. */
     static final long RECENT_MILLIS = 900_000;
-
-    static final long DEBOUNCE_MILLIS = 30_000;
-    static final long RECOUNT_MILLIS = 60_000;
-
-    // Each event inside a burst adds the debounce time to a leaky bucket. Its levels are in units of that time.
-    private static final int FLOOD_BUCKET_LEVEL = 2;
-    private static final int MAX_BUCKET_LEVEL = 5;
 
     private static final long[] NO_TIMES = {};
 
@@ -43,6 +37,13 @@ final class TrackedRobot {
 
     /** The robot timed out while working, during a failure of Koru's own, and has not reported since. */
     boolean silenceDeferred;
+
+    // The latest activation. It has the reports from the first sequence number until before the next one, which is 0 if
+    // there is none.
+    long activationBootId;
+    long activationFirstSequence;
+    long activationNextSequence;
+    long activationWorkingMillis;
 
     private Activity activity = Activity.OFFLINE;
     private long modelId;
@@ -101,6 +102,13 @@ final class TrackedRobot {
         changeGauges(1);
     }
 
+    void setActivation(long bootId, ActivationCounts counts) {
+        activationBootId = bootId;
+        activationFirstSequence = counts.getFirstReportSequence();
+        activationNextSequence = activationFirstSequence + counts.getReportCount();
+        activationWorkingMillis = counts.getWorkingMillis();
+    }
+
     void addCrash(long newCrashedModelId, long nowMillis) {
         changeGauges(-1);
         crashCount = newCrashedModelId == crashedModelId && crashCount > 0 ? 2 : 1;
@@ -141,26 +149,30 @@ final class TrackedRobot {
     IncidentKind debounceEvent(int metricId, long occurredMillis) {
         int index = reserveMetric(metricId);
         long gapMillis = Math.abs(occurredMillis - eventMillis[index]);
-        boolean startsBurst = gapMillis >= DEBOUNCE_MILLIS || gapMillis >= cohort.counts.getDebounceMillis(metricId);
+        IncidentKind kind = gapMillis >= Debounce.MAX_MILLIS
+                ? IncidentKind.REPEAT
+                : Debounce.classifyEvent(
+                        gapMillis,
+                        Math.abs(occurredMillis - eventMillis[index + 1]),
+                        cohort.counts.getDebounceMillis(metricId));
+        recordEvent(metricId, occurredMillis, kind != IncidentKind.DROPPED);
+        return kind;
+    }
+
+    /** Records the time of an event, which is {@code kept} unless the debounce has dropped it. */
+    void recordEvent(int metricId, long occurredMillis, boolean kept) {
+        int index = reserveMetric(metricId);
         eventMillis[index] = occurredMillis;
-        if (!startsBurst && Math.abs(occurredMillis - eventMillis[index + 1]) < RECOUNT_MILLIS) {
-            return IncidentKind.DROPPED;
+        if (kept) {
+            eventMillis[index + 1] = occurredMillis;
         }
-        eventMillis[index + 1] = occurredMillis;
-        return startsBurst ? IncidentKind.REPEAT : IncidentKind.RECOUNT;
     }
 
     /** Records an event that continues a burst, and arrived at {@code nowMillis}. */
     void addBurstEvent(int metricId, long occurredMillis, long nowMillis) {
-        int index = 2 * metricId;
         floodMillis = growTimes(floodMillis, metricId);
-        long debounceMillis = cohort.counts.getDebounceMillis(metricId);
-        long levelMillis = Math.min(
-                MAX_BUCKET_LEVEL * debounceMillis, Math.max(0, floodMillis[index] - occurredMillis) + debounceMillis);
-        floodMillis[index] = occurredMillis + levelMillis;
-        if (levelMillis > FLOOD_BUCKET_LEVEL * debounceMillis) {
-            floodMillis[index + 1] = nowMillis + debounceMillis + PartitionCounter.MAX_JITTER_MILLIS;
-        }
+        Debounce.addBurstEvent(
+                floodMillis, 2 * metricId, occurredMillis, nowMillis, cohort.counts.getDebounceMillis(metricId));
     }
 
     boolean isFlooding(int metricId, long nowMillis) {
@@ -187,6 +199,13 @@ final class TrackedRobot {
                 .setCrashedModelId(crashedModelId)
                 .setCrashCount(crashCount)
                 .setLastCrashMillis(lastCrashMillis);
+        if (activationNextSequence != 0) {
+            state.setActivationBootId(activationBootId)
+                    .getActivationBuilder()
+                    .setFirstReportSequence(activationFirstSequence)
+                    .setReportCount(activationNextSequence - activationFirstSequence)
+                    .setWorkingMillis(activationWorkingMillis);
+        }
         for (int index = 0; index < eventMillis.length; index += 2) {
             if (eventMillis[index] != NEVER) {
                 state.addEventMetricIds(index / 2)
@@ -205,6 +224,7 @@ final class TrackedRobot {
         lastArrivalMillis = state.getLastArrivalMillis();
         timeoutMillis = state.getTimeoutMillis();
         silenceDeferred = state.getSilenceDeferred();
+        setActivation(state.getActivationBootId(), state.getActivation());
         crashedModelId = state.getCrashedModelId();
         crashCount = state.getCrashCount();
         lastCrashMillis = state.getLastCrashMillis();

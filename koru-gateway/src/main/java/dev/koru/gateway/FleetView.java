@@ -113,6 +113,10 @@ final class FleetView {
         return index < 0 ? OptionalInt.empty() : OptionalInt.of(retired.getLastCohortIds(index));
     }
 
+    int getPartitionId(int siteId) {
+        return clusterView.fleet().getSites(siteId).getPartitionId();
+    }
+
     /** Returns a stamp since which no cohort's state has changed. */
     Stamp getStatesStamp() {
         return statesStamp;

@@ -2,6 +2,7 @@ package dev.koru.gateway;
 
 import static dev.koru.protocol.report.HealthReport.checkRange;
 
+import dev.koru.protocol.report.ActivationLimits;
 import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.MetricSummaryReader;
@@ -52,13 +53,19 @@ final class FrameValidator {
         byte[] metrics = summary.getMetrics().toByteArray();
         checkRange(
                 "summary size",
-                summary.getSerializedSize() - summary.getMetricNames().size() - metrics.length,
+                summary.getSerializedSize()
+                        - summary.getMetricNames().size()
+                        - metrics.length
+                        - summary.getActivationCounts().getSerializedSize(),
                 MAX_HEADER_BYTES);
         MetricSummaryReader.validateMetrics(
                 metrics, 0, metrics.length, MetricNames.countNames(summary.getMetricNames()));
         checkRange("first_report_sequence", summary.getFirstReportSequence(), MAX_SEQUENCE);
         checkRange("report_count", summary.getReportCount(), Integer.MAX_VALUE);
         checkSequence(summary.getSequence());
+        if (summary.hasActivationCounts()) {
+            ActivationLimits.validateCounts(summary);
+        }
         if (summary.hasOrigin()) {
             checkSequence(summary.getOrigin().getSequence());
         }

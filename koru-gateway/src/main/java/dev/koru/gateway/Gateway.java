@@ -61,6 +61,7 @@ public final class Gateway {
                 relay,
                 new GatewayHealth(confirmer, isolation, partitions),
                 partitions,
+                new CounterLink(context, shards),
                 new SiteRateLimiter(),
                 sessions,
                 new GatewayMetrics(registry, sessions));
@@ -92,6 +93,7 @@ public final class Gateway {
         controllers.start();
         confirmer.start();
         relay.start();
+        services.counters().start();
         isolation.start(
                 controlLoop, () -> shards.forEach(shard -> shard.getEventLoop().execute(shard::scanSessions)));
         new SuspendService(context, keeper, relay, services.sessions()).listen(controlLoop);
@@ -109,6 +111,7 @@ public final class Gateway {
 
     private void publishView(FleetView published) {
         hasView = published.getGeneration() != 0;
+        services.counters().applyView(published);
         services.partitions().applyTopology(context.directory().getTopology(), published.getGeneration());
         shards.forEach(shard -> shard.getEventLoop().executeUrgently(() -> shard.applyView(published)));
         modelCache.applyView(published);
@@ -143,8 +146,7 @@ public final class Gateway {
                     .recordUnavailablePartitions(
                             confirmation.getUnavailablePartitionIdsList(), controlLoop.getTimeMillis());
             confirmer.recordConfirmation();
-            long round = confirmation.getRequestId();
-            shards.forEach(shard -> shard.getEventLoop().execute(() -> shard.applyConfirmation(round)));
+            shards.forEach(shard -> shard.getEventLoop().execute(() -> shard.applyConfirmation(confirmation)));
         }
 
         @Override

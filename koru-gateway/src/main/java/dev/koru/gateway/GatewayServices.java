@@ -10,6 +10,7 @@ record GatewayServices(
         OrderRelay relay,
         GatewayHealth health,
         PartitionLinks partitions,
+        CounterLink counters,
         SiteRateLimiter activationLimiter,
         SessionRegistry sessions,
         GatewayMetrics metrics) {}

@@ -1,5 +1,6 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.wire.ConfirmationResponse;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.Grant;
@@ -33,13 +34,14 @@ final class GrantIssuer {
         requests.remove(session);
     }
 
-    void answerRequests(long confirmedRound, FleetView view) {
+    void answerRequests(ConfirmationResponse confirmation, FleetView view) {
         for (var iterator = requests.entrySet().iterator(); iterator.hasNext(); ) {
             var entry = iterator.next();
-            if (entry.getValue().ticket <= confirmedRound && entry.getKey().isOpen()) {
+            if (entry.getValue().ticket <= confirmation.getRequestId()
+                    && entry.getKey().isOpen()) {
                 // A grant must not overtake an order.
                 entry.getKey().sendOutdatedDirective();
-                entry.getKey().send(createAnswer(entry.getKey(), entry.getValue().request, view));
+                entry.getKey().send(createAnswer(entry.getKey(), entry.getValue().request, view, confirmation));
                 iterator.remove();
             }
         }
@@ -51,7 +53,8 @@ final class GrantIssuer {
         requests.clear();
     }
 
-    private GatewayMessage createAnswer(RobotSession session, GrantRequest request, FleetView view) {
+    private GatewayMessage createAnswer(
+            RobotSession session, GrantRequest request, FleetView view, ConfirmationResponse confirmation) {
         DesiredState desired = view.getState(session.getPlacement().cohortId()).getMasked();
         String digest = request.getDigest();
         boolean isCandidate = digest.equals(desired.getCandidate().getDigest());
@@ -61,7 +64,11 @@ final class GrantIssuer {
         if (desired.getFrozen() && !request.getRunning() && !session.isOutOfService()) {
             return createRefusal(request, GrantRefusal.Reason.REASON_NOT_DESIRED);
         }
-        if (isCandidate && !session.isMonitored()) {
+        // After an outage of the partition, its first counts may show the harm that the gate has missed.
+        boolean unread = confirmation
+                .getUnreadPartitionIdsList()
+                .contains(view.getPartitionId(session.getPlacement().siteId()));
+        if (isCandidate && (!session.isMonitored() || unread)) {
             return createRefusal(request, GrantRefusal.Reason.REASON_NOT_MONITORED);
         }
         if (!request.getRunning()

@@ -1,6 +1,7 @@
 package dev.koru.gateway;
 
 import dev.koru.protocol.StableIds;
+import dev.koru.protocol.report.ActivationLimits;
 import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.ReportBatchWriter;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 
 /**
  * Puts one session's frames on the lanes and collects their acknowledgements. Those wait for the robot's next frame, unless
@@ -37,6 +39,8 @@ final class ReportForwarder {
     private final long bootId;
     private final long generation;
     private final int siteId;
+    private final CounterForwarder counters;
+    private final Predicate<Summary> needsCounts;
     private final LeaseRenewal lease = new LeaseRenewal();
     private final List<SequenceRange> storedRanges = new ArrayList<>(1);
     private final Deque<Long> summaryStorageTimesMillis = new ArrayDeque<>(2);
@@ -61,6 +65,8 @@ final class ReportForwarder {
         this.bootId = bootId;
         this.generation = shard.getView().getGeneration();
         this.siteId = placement.siteId();
+        counters = new CounterForwarder(session, shard, bootId);
+        needsCounts = counters::needsCounts;
     }
 
     PartitionLink getPartition() {
@@ -71,7 +77,12 @@ final class ReportForwarder {
         return lease;
     }
 
-    void forwardFrame(ReportFrame frame, List<BlockTotals> blockTotals, boolean viewIsCurrent, long nowMillis) {
+    CounterForwarder getCounters() {
+        return counters;
+    }
+
+    void forwardFrame(ReportFrame received, List<BlockTotals> blockTotals, boolean viewIsCurrent, long nowMillis) {
+        ReportFrame frame = counters.forwardCounters(received, nowMillis);
         int cohortId = viewIsCurrent ? session.getPlacement().cohortId() : -1;
         if (cohortId != currentCohortId) {
             currentCohortId = cohortId;
@@ -162,7 +173,8 @@ final class ReportForwarder {
                     && (summary.getCrashed()
                             || summary.getSelfReverted()
                             || summary.getUncleanRestart()
-                            || summary.getStopped())) {
+                            || summary.getStopped()
+                            || ActivationLimits.endsActivation(summary))) {
                 heldSignalItemCount++;
                 return true;
             }
@@ -248,7 +260,7 @@ final class ReportForwarder {
 
         @Override
         void writeTo(SummaryBatchWriter batch, int waitMillis) {
-            batch.addFrame(robotId, bootId, waitMillis, holdsSignal ? removeEndedAttempts(frame) : frame);
+            batch.addFrame(robotId, bootId, waitMillis, holdsSignal ? removeEndedAttempts(frame) : frame, needsCounts);
         }
 
         @Override

@@ -7,6 +7,7 @@ import dev.koru.protocol.report.FrameDecoder;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Acknowledgement;
+import dev.koru.protocol.wire.Capability;
 import dev.koru.protocol.wire.DegradationReason;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.DirectiveUpdate;
@@ -44,6 +45,7 @@ final class RobotSession {
     private final Shard shard;
     private final DirectiveTracker directives;
     private final boolean acknowledgesOnRequest;
+    private final boolean countsActivations;
     private ReportForwarder forwarder;
     private FleetView.Placement placement;
     private FrameDecoder decoder;
@@ -67,6 +69,7 @@ final class RobotSession {
         this.shard = shard;
         this.placement = placement;
         this.standby = hello.getStandby();
+        this.countsActivations = hello.getCapabilitiesList().contains(Capability.CAPABILITY_ACTIVATIONS);
         this.directives = new DirectiveTracker(hello, shard.getView().getState(placement.cohortId()));
         this.acknowledgesOnRequest = hello.getAcknowledgeOnRequest();
         this.pauseCutoffMillis = shard.getEventLoop().getTimeMillis();
@@ -101,6 +104,10 @@ final class RobotSession {
     /** Returns whether the robot has reported that it has no known-good model. */
     boolean isOutOfService() {
         return outOfService;
+    }
+
+    CounterForwarder getCounters() {
+        return forwarder.getCounters();
     }
 
     boolean isMonitored() {
@@ -259,6 +266,9 @@ final class RobotSession {
                 .setPing(ping)
                 .setDegradationReason(reason)
                 .setDegraded(sentDegraded);
+        if (countsActivations && !standby) {
+            getCounters().completeAcknowledgement(acknowledgement);
+        }
         GatewayMessage message = GatewayMessage.newBuilder()
                 .setAcknowledgement(acknowledgement)
                 .setRetryAfterMillis(standby ? 0 : getSearchDelayMillis())

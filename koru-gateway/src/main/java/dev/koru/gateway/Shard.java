@@ -1,5 +1,7 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.wire.ConfirmationResponse;
+import dev.koru.protocol.wire.RobotGauges;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.PauseDetector;
@@ -150,9 +152,17 @@ final class Shard {
         }
     }
 
-    void applyConfirmation(long round) {
-        confirmedRound = Math.max(confirmedRound, round);
-        grantIssuer.answerRequests(confirmedRound, view);
+    void applyConfirmation(ConfirmationResponse confirmation) {
+        confirmedRound = Math.max(confirmedRound, confirmation.getRequestId());
+        grantIssuer.answerRequests(confirmation, view);
+    }
+
+    /** Counts the robots in {@code partitionIds} that send counters. */
+    RobotGauges.Builder countRobots(Set<Integer> partitionIds) {
+        GaugeWriter gauges = new GaugeWriter();
+        long nowMillis = eventLoop.getTimeMillis();
+        sessions.forEach(session -> session.getCounters().addToGauges(gauges, partitionIds, nowMillis));
+        return gauges.getGauges();
     }
 
     void scanSessions() {

@@ -38,6 +38,13 @@ public final class BuiltInMetrics {
 
     private BuiltInMetrics() {}
 
+    /** Returns whether robots report the events of {@code metric}. The servers derive those of silences and crashes. */
+    public static boolean hasReportedEvents(MetricDefinition metric) {
+        return (metric.getKind() == Kind.KIND_INCIDENTS || metric.getKind() == Kind.KIND_FAILURES)
+                && metric.getId() != SILENCE
+                && metric.getId() != CRASH;
+    }
+
     private static MetricDefinition createDefinition(
             int id, String name, String unit, Kind kind, boolean lowerIsWorse) {
         return MetricDefinition.newBuilder()

@@ -40,6 +40,11 @@ public final class FeatureLevels {
         return getCommittedLevel(settings) >= SEVENTH;
     }
 
+    /** Returns whether summaries carry the counts of their activations, which gateways also send straight to the controllers. */
+    public static boolean supportsActivationCounts(ClusterSettings settings) {
+        return getCommittedLevel(settings) >= SEVENTH;
+    }
+
     /** Returns whether a quorum confirmation lists the partitions that are down or slow. */
     public static boolean reportsUnavailablePartitions(ClusterSettings settings) {
         return getCommittedLevel(settings) >= SEVENTH;

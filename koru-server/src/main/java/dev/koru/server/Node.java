@@ -1,7 +1,6 @@
 package dev.koru.server;
 
 import dev.koru.api.ApiException;
-import dev.koru.api.ControllerApi;
 import dev.koru.api.Validation;
 import dev.koru.api.access.TokenSecrets;
 import dev.koru.api.cluster.NodeRole;
@@ -117,7 +116,7 @@ public final class Node {
         disk.sync();
     }
 
-    public ControllerApi startController(CertificateAuthority robotAuthority) throws IOException {
+    public Controller startController(CertificateAuthority robotAuthority) throws IOException {
         Controller controller = Controller.start(
                 context,
                 registry,
@@ -125,7 +124,7 @@ public final class Node {
         catchUpChecks.add(controller::isReady);
         revertChecks.add(controller::canRevert);
         leaderChecks.add(controller::hasLeader);
-        return controller.getApi();
+        return controller;
     }
 
     public void startIngest(IngestOptions options) throws IOException {

@@ -65,7 +65,8 @@ public final class Server {
         ControllerApi api = null;
         if (roles.contains(NodeRole.CONTROLLER)) {
             api = node.startController(new CertificateAuthority(
-                    Identity.load(layout.getCredentialsDirectory(), TrustRoots.ROBOT_FILE_NAME)));
+                            Identity.load(layout.getCredentialsDirectory(), TrustRoots.ROBOT_FILE_NAME)))
+                    .getApi();
         }
         if (roles.contains(NodeRole.INGEST)) {
             String archive = config.archiveDirectory();

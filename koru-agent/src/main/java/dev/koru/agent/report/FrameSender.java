@@ -2,6 +2,7 @@ package dev.koru.agent.report;
 
 import dev.koru.agent.storage.SpoolBlock;
 import dev.koru.protocol.TokenBucket;
+import dev.koru.protocol.report.ActivationLimits;
 import dev.koru.protocol.report.FrameEncoder;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Acknowledgement;
@@ -46,7 +47,7 @@ public final class FrameSender {
     private record QueuedSummary(Summary summary, long endMillis) {
         /** A signal is in no raw report, so it does not expire. */
         boolean isSignal() {
-            return isFailure() || summary.getStopped();
+            return isFailure() || summary.getStopped() || ActivationLimits.endsActivation(summary);
         }
 
         boolean isFailure() {
@@ -63,7 +64,7 @@ public final class FrameSender {
 
         /** The gate takes a signal of this boot as current. One of an earlier boot can predate the rollout. */
         Summary toWire(long nowMillis) {
-            return isSignal() && !summary.hasOrigin() ? summary : withAge(nowMillis);
+            return isSignal() && !summary.hasOrigin() && !summary.hasActivationCounts() ? summary : withAge(nowMillis);
         }
     }
 

@@ -40,6 +40,7 @@ public final class ReportCollector {
     private final TokenBucket overflowLimiter;
     private final ReportSpool spool;
     private final FrameSender sender;
+    private final ActivationCounter activationCounter;
     private final BlockBuilder blockBuilder;
     private final RandomGenerator samplingRandom;
     private final List<FullSummary> fullSummaries = new ArrayList<>(0);
@@ -50,6 +51,7 @@ public final class ReportCollector {
     private MetricSummaryWriter metricWriter;
     private SpoolBlock.Site site = SpoolBlock.Site.UNKNOWN;
     private long modelId;
+    private int cohortId;
     private long lastReportMillis;
     private boolean summaryOpen;
     private boolean nextReportUrgent;
@@ -60,6 +62,7 @@ public final class ReportCollector {
         this.eventLoop = eventLoop;
         this.spool = spool;
         this.sender = sender;
+        activationCounter = new ActivationCounter(eventLoop, sender::addSummary);
         overflowLimiter =
                 new TokenBucket(MAX_OVERFLOWS_PER_SECOND, 8 * MAX_OVERFLOWS_PER_SECOND, eventLoop.getTimeMillis());
         blockBuilder = new BlockBuilder(bootId);
@@ -183,6 +186,19 @@ public final class ReportCollector {
         site = newSite;
     }
 
+    /** Begins a new activation if the robot has moved. */
+    public void setCohort(int newCohortId) {
+        if (newCohortId != cohortId) {
+            queueSummary();
+            activationCounter.endActivation();
+            cohortId = newCohortId;
+        }
+    }
+
+    public ActivationCounter getActivationCounter() {
+        return activationCounter;
+    }
+
     public void closeSummary() {
         closeTimer.cancel();
         unsentIntervalMillis = 0;
@@ -223,7 +239,7 @@ public final class ReportCollector {
 
     private void sendSummary(Summary.Builder finished, MetricSummaryWriter writer, long endMillis) {
         writer.drainInto(finished);
-        sender.addSummary(finished.setSiteId(site.id()).setModelId(modelId), endMillis);
+        activationCounter.addSummary(finished.setSiteId(site.id()).setModelId(modelId), endMillis);
     }
 
     /** Returns {@code report} without the merged readings. An event stays with its report, by which the cluster deduplicates it. */

@@ -13,6 +13,8 @@ import dev.koru.controller.replica.Replica;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.count.FleetCounts;
 import dev.koru.count.proto.CountUpdate;
+import dev.koru.protocol.wire.CounterBatch;
+import dev.koru.protocol.wire.CounterReceipt;
 import dev.koru.protocol.wire.NodeHeartbeat;
 import dev.koru.protocol.wire.PartitionUpdate;
 import dev.koru.runtime.Environment;
@@ -27,6 +29,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +55,8 @@ public final class GateRunner {
     private final PartitionTracker partitions;
     private final EventLoop gateLoop;
     private final RollbackWarmUp warmUp;
+    private final CounterReceiver counterReceiver;
+    private final ReadPartitions readPartitions;
     private ControllerState adoptedState = ControllerState.getDefaultInstance();
     private boolean stageAdopted;
 
@@ -68,6 +74,8 @@ public final class GateRunner {
                 environment.createRandom(),
                 new FleetCounts(),
                 new PartitionTracker(gateLoop));
+        counterReceiver = new CounterReceiver(inputs, gateLoop);
+        readPartitions = new ReadPartitions(gateLoop);
     }
 
     /** Thread-safe. */
@@ -89,6 +97,27 @@ public final class GateRunner {
         partitions.recordUpdate(update, dataTimeMillis);
         inputs.replica().captureRole();
         gateLoop.execute(() -> applyCounts(update, sentTimeMillis, dataTimeMillis));
+    }
+
+    /** Applies a gateway's {@code batch} without using the replica's event loop, and then passes on the receipt. Thread-safe. */
+    public void acceptCounters(
+            String gatewayName, CounterBatch batch, long sentTimeMillis, Consumer<CounterReceipt> receiptConsumer) {
+        gateLoop.execute(() -> {
+            receiptConsumer.accept(counterReceiver.acceptBatch(gatewayName, batch, sentTimeMillis));
+            if (batch.getCountersCount() > 0) {
+                scheduleReview();
+            }
+        });
+    }
+
+    /** Applies {@code reader} to the counts that the gates read, on their event loop. Thread-safe. */
+    public <T> CompletableFuture<T> readCounts(Function<FleetCounts, T> reader) {
+        return CompletableFuture.supplyAsync(() -> reader.apply(inputs.counts()), gateLoop);
+    }
+
+    /** Returns the partitions whose current counts the gates have not judged. */
+    public List<Integer> listUnreadPartitionIds(int partitionCount) {
+        return readPartitions.listUnreadPartitionIds(partitionCount);
     }
 
     /** Reads the clock of a node's machine from {@code heartbeat}, unless a delay has made {@code sentTimeMillis} inexact. */
@@ -154,6 +183,7 @@ public final class GateRunner {
         endedIds.stream().map(drivers::remove).forEach(RolloutDriver::close);
         applyCorrection(inputs.clock().synchronizeTime(rollouts));
         adoptedState = state;
+        counterReceiver.setState(state);
         for (RolloutRecord rollout : rollouts) {
             RolloutDriver driver = drivers.get(rollout.getId());
             stageAdopted |= driver == null || driver.getStageIndex() != rollout.getStageIndex();
@@ -211,7 +241,9 @@ public final class GateRunner {
         if (!reviewScheduled.getAndSet(true)) {
             gateLoop.execute(() -> {
                 reviewScheduled.set(false);
+                counterReceiver.updateGauges();
                 drivers.values().forEach(RolloutDriver::reviewRollout);
+                readPartitions.recordReview(inputs.partitions().listFreshPartitionIds());
                 if (stageAdopted) {
                     stageAdopted = false;
                     inputs.delegation().finishStageStart();

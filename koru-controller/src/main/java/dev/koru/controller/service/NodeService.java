@@ -18,6 +18,7 @@ import dev.koru.protocol.wire.ConfirmationResponse;
 import dev.koru.protocol.wire.ControllerHeartbeat;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.ControllerResponse;
+import dev.koru.protocol.wire.CounterBatch;
 import dev.koru.protocol.wire.NodeHeartbeat;
 import dev.koru.protocol.wire.ReplicaStatus;
 import dev.koru.protocol.wire.RevertOrder;
@@ -190,8 +191,19 @@ public final class NodeService {
                                         .build()));
                 session.sendResponse(ControllerResponse.getDefaultInstance());
             }
-            case BODY_NOT_SET -> {}
+            case COUNTER_BATCH, BODY_NOT_SET -> {}
         }
+    }
+
+    /** Thread-safe, so that a flood of counters does not delay the log. */
+    void handleCounters(NodeSession session, CounterBatch batch, long sentTimeMillis) {
+        gateRunner.acceptCounters(
+                session.getPeerName(),
+                batch,
+                sentTimeMillis,
+                receipt -> session.sendResponse(ControllerResponse.newBuilder()
+                        .setCounterReceipt(receipt)
+                        .build()));
     }
 
     void removeSession(NodeSession session) {
@@ -289,8 +301,15 @@ public final class NodeService {
                 .setConfirmationResponse(ConfirmationResponse.newBuilder()
                         .setRequestId(requestId)
                         .setConfirmed(confirmed)
-                        .addAllUnavailablePartitionIds(confirmed ? listUnavailablePartitionIds() : List.of()))
+                        .addAllUnavailablePartitionIds(confirmed ? listUnavailablePartitionIds() : List.of())
+                        .addAllUnreadPartitionIds(confirmed ? listUnreadPartitionIds() : List.of()))
                 .build());
+    }
+
+    private List<Integer> listUnreadPartitionIds() {
+        return FeatureLevels.supportsActivationCounts(view.getView().settings())
+                ? gateRunner.listUnreadPartitionIds(view.getView().topology().getPartitionsCount())
+                : List.of();
     }
 
     private List<Integer> listUnavailablePartitionIds() {

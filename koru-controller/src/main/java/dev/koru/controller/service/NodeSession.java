@@ -92,9 +92,16 @@ final class NodeSession implements ConnectionListener<ControllerRequest> {
         if (request.getHeartbeat().hasEchoedTimeMillis()) {
             echoedTimeMillis = request.getHeartbeat().getEchoedTimeMillis();
         }
+        if (request.getCounterBatch().hasEchoedTimeMillis()) {
+            echoedTimeMillis = request.getCounterBatch().getEchoedTimeMillis();
+        }
         // A message that waited in a socket buffer, as after a pause of this process, must not count as recent.
         long sentTimeMillis = Math.min(replicaLoop.getTimeMillis(), echoedTimeMillis + ECHO_AGE_ALLOWANCE_MILLIS);
-        replicaLoop.execute(() -> service.handleRequest(this, request, sentTimeMillis));
+        if (request.hasCounterBatch()) {
+            service.handleCounters(this, request.getCounterBatch(), sentTimeMillis);
+        } else {
+            replicaLoop.execute(() -> service.handleRequest(this, request, sentTimeMillis));
+        }
     }
 
     @Override

@@ -26,6 +26,9 @@ public final class CriticalEvents {
     private CriticalEventsRecord record = CriticalEventsRecord.getDefaultInstance();
     private final BitSet changedCohorts = new BitSet();
 
+    /** The cohorts that may have unstored events. */
+    private final BitSet unstoredCohorts = new BitSet();
+
     CriticalEvents(RolloutContext context, GateSpec.CriticalEvent spec) {
         this.context = context;
         this.spec = spec;
@@ -40,6 +43,7 @@ public final class CriticalEvents {
     /** Saves the events that have arrived. */
     public void readChangedCohorts() {
         CriticalEventsRecord next = addUnreadEvents(cohort -> true);
+        unstoredCohorts.or(changedCohorts);
         changedCohorts.clear();
         if (!next.equals(record)) {
             record = next;
@@ -57,6 +61,25 @@ public final class CriticalEvents {
     public Optional<Evidence> findEvidence(boolean promotedElsewhere) {
         return findEvidence(addUnreadEvents(cohort ->
                 promotedElsewhere || context.stage.isPromoted() || context.observations.isCandidateUnpromoted(cohort)));
+    }
+
+    /** Like {@link #findEvidence(boolean)}, on the leader and after {@link #readChangedCohorts}. It also counts the events that no partition has stored yet. */
+    public Optional<Evidence> findLeaderEvidence() {
+        CriticalEventsRecord.Builder events = null;
+        for (int cohort = unstoredCohorts.nextSetBit(0); cohort >= 0; cohort = unstoredCohorts.nextSetBit(cohort + 1)) {
+            ModelCounts counts = context.observations.getCandidate(cohort);
+            int metricId = spec.getMetric().getId();
+            long unstoredCount = counts.countUnstoredEvents(metricId, getStartMillis(), getEndMillis());
+            unstoredCohorts.set(cohort, unstoredCount > 0);
+            // An earlier leader may have saved events that the partition has yet to send here.
+            long addedCount = unstoredCount
+                    - Math.max(0, record.getReadCountsOrDefault(cohort, 0) - counts.getTotalCount(metricId));
+            if (addedCount > 0) {
+                events = (events == null ? record.toBuilder() : events)
+                        .putEventCounts(cohort, record.getEventCountsOrDefault(cohort, 0) + addedCount);
+            }
+        }
+        return findEvidence(events == null ? record : events.build());
     }
 
     private Optional<Evidence> findEvidence(CriticalEventsRecord events) {
@@ -161,14 +184,14 @@ public final class CriticalEvents {
     }
 
     private Map<Long, Long> countEvents(ModelCounts counts, long readCount) {
+        return counts.countEventsByLogTime(spec.getMetric().getId(), readCount, getStartMillis(), getEndMillis());
+    }
+
+    private long getEndMillis() {
         StageRecord stage = context.stage.getRecord();
-        return counts.countEventsByLogTime(
-                spec.getMetric().getId(),
-                readCount,
-                getStartMillis(),
-                stage.hasPromotionMillis()
-                        ? subtractOutages(stage.getPromotionMillis(), stage.getPromotionSkippedMillis())
-                        : Long.MAX_VALUE);
+        return stage.hasPromotionMillis()
+                ? subtractOutages(stage.getPromotionMillis(), stage.getPromotionSkippedMillis())
+                : Long.MAX_VALUE;
     }
 
     /** Counts by model outlive a rollout, so a retry finds those of the earlier attempt. Otherwise no clock needs to be trusted. */

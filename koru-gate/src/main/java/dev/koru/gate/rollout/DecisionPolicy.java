@@ -156,7 +156,7 @@ final class DecisionPolicy {
     private void actOnFindings(Decision decision) {
         for (CriticalEvents events : detectorSet.criticalEvents) {
             events.readChangedCohorts();
-            events.findEvidence(false).ifPresent(found -> decision.rollBack(context.layout.getFleetScope(), found));
+            events.findLeaderEvidence().ifPresent(found -> decision.rollBack(context.layout.getFleetScope(), found));
         }
         grossHarm.runDueChecks(decision);
         canaryHarm.runDueChecks(decision);

@@ -40,7 +40,7 @@ final class CountPublisher {
 
     /** Starts every stream anew, because another leader has published since this one last did. */
     void restartStreams() {
-        nextCompleteUpdateMillis = Long.MIN_VALUE;
+        sentVersions.clear();
         publishCounts();
     }
 
@@ -63,9 +63,9 @@ final class CountPublisher {
         }
         PartitionQueries state = log.getState();
         long nowMillis = context.eventLoop().getTimeMillis();
-        if (nowMillis >= nextCompleteUpdateMillis) {
+        boolean complete = nowMillis >= nextCompleteUpdateMillis;
+        if (complete) {
             nextCompleteUpdateMillis = nowMillis + COMPLETE_UPDATE_PERIOD_MILLIS;
-            sentVersions.clear();
         }
         publishedVersion = state.getCountVersion();
         nextPublicationMillis = nowMillis + MIN_INTERVAL_MILLIS;
@@ -83,10 +83,13 @@ final class CountPublisher {
                             sentVersions.getOrDefault(connection, 0L),
                             version -> ControllerRequest.newBuilder()
                                     .setPartitionUpdate(header.toBuilder()
-                                            .setCounts(state.createCountUpdate(version).toBuilder()
-                                                    .setReferenceClock(referenceClock)
-                                                    .build()
-                                                    .toByteString()))
+                                            .setCounts((complete
+                                                            ? state.createCompleteCountUpdate(version)
+                                                            : state.createCountUpdate(version))
+                                                    .toBuilder()
+                                                            .setReferenceClock(referenceClock)
+                                                            .build()
+                                                            .toByteString()))
                                     .build()));
             sentVersions.put(connection, publishedVersion);
         }

@@ -5,6 +5,7 @@ import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.proto.PartitionSnapshot;
 import dev.koru.ingest.proto.PartitionSnapshot.DeferredBlock;
 import dev.koru.ingest.segment.EncodedBlock;
+import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.RobotLimits;
 import java.util.ArrayDeque;
@@ -28,8 +29,12 @@ final class DeferredBlocks {
         snapshot.getDeferredBlocksList().forEach(this::addBlock);
     }
 
+    boolean isFull() {
+        return sizeBytes >= MAX_BYTES;
+    }
+
     void addBlock(DeferredBlock block) {
-        if (sizeBytes < MAX_BYTES) {
+        if (!isFull()) {
             blocks.add(block);
             sizeBytes += getSizeBytes(block);
         }
@@ -42,7 +47,8 @@ final class DeferredBlocks {
             long lastSequence = block.getFirstSequence() + block.getReportCount() - 1;
             if (!state.robots.rows.isScored(
                     block.getSlot(), block.getBootId(), block.getFirstSequence(), lastSequence)) {
-                if (block.getEndMillis() > nowMillis - RobotLimits.SUMMARY_EXPIRY_MILLIS) {
+                if (block.getEndMillis() > nowMillis - RobotLimits.SUMMARY_EXPIRY_MILLIS
+                        || block.getHoldUntilMillis() > nowMillis) {
                     return;
                 }
                 scoreBlock(state, block, new RangeSet.Range(block.getFirstSequence(), lastSequence));
@@ -63,11 +69,22 @@ final class DeferredBlocks {
         EvidenceRecorder recorder =
                 new EvidenceRecorder(state, List.of(MetricNames.parseNames(block.getMetricNames())));
         recorder.selectSource(robot.slot, robot.id, block.getModelId(), 0);
+        EncodedBlock encoded =
+                new EncodedBlock(block.getFirstSequence(), block.getReportCount(), 0, block.getReports());
+        List<RangeSet.Range> ranges = robot.markScored(block.getBootId(), range);
         new BacklogScorer(recorder, Long.MIN_VALUE, PartitionCounter.DEFERRED)
-                .scoreRanges(
-                        new EncodedBlock(block.getFirstSequence(), block.getReportCount(), 0, block.getReports()),
-                        robot.markScored(block.getBootId(), range),
-                        block.getEndMillis());
+                .scoreRanges(encoded, ranges, block.getEndMillis());
+        recorder.publishScoredEvents(block.getBootId(), range.last());
+        // The last block before an outage often lacks its summary. The counts that follow the outage must still apply.
+        if (ranges.contains(range) && !recorder.hasEvents()) {
+            recorder.extendActivation(
+                    block.getBootId(),
+                    range.first(),
+                    block.getReportCount(),
+                    block.getEndMillis(),
+                    BlockTotals.sumReports(encoded.openCursor(), block.getReportCount())
+                            .workingMillis());
+        }
     }
 
     private static long getSizeBytes(DeferredBlock block) {

@@ -23,7 +23,7 @@ public final class EventTally {
         eventCounts[metricId] += count;
     }
 
-    void addWork(int millis) {
+    void addWork(long millis) {
         workingMillis += millis;
     }
 }

@@ -1,9 +1,11 @@
 package dev.koru.ingest.state;
 
+import dev.koru.count.ActivationTracker;
 import dev.koru.count.PartitionCounter;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.MetricSummaryReader;
+import dev.koru.protocol.wire.ActivationCounts;
 import dev.koru.protocol.wire.CohortDeparture;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +25,7 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
     private int robotId;
     private long modelId;
     private int namesIndex;
+    private boolean hasEvents;
 
     /** The cohort that the robot has left since the latest summary, which then counts only as critical events. */
     private int formerCohortId = RobotState.NO_COHORT;
@@ -45,6 +48,36 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
         modelId = newModelId;
         namesIndex = newNamesIndex;
         formerCohortId = RobotState.NO_COHORT;
+        hasEvents = false;
+    }
+
+    boolean hasLeftCohort() {
+        return formerCohortId != RobotState.NO_COHORT;
+    }
+
+    /** See {@link ActivationTracker#addCounts}. */
+    void addCounts(long bootId, ActivationCounts counts, long endMillis, int reportCount, int workingMillis) {
+        state.tally.addWork(counter.getActivations()
+                .addCounts(
+                        robotId, bootId, modelId, counts, endMillis, reportCount, workingMillis, this::recordEvents));
+    }
+
+    /** See {@link ActivationTracker#extendActivation}. */
+    void extendActivation(long bootId, long firstSequence, int reportCount, long endMillis, int workingMillis) {
+        counter.getActivations()
+                .extendActivation(robotId, bootId, modelId, firstSequence, reportCount, endMillis, workingMillis);
+    }
+
+    /** Returns whether the source has had an event. */
+    boolean hasEvents() {
+        return hasEvents;
+    }
+
+    /** Tells the controllers if the source's reports up to {@code lastSequence} had events, which they may also have from a gateway. */
+    void publishScoredEvents(long bootId, long lastSequence) {
+        if (hasEvents && state.supportsActivationCounts()) {
+            counter.getActivations().addScoredReports(robotId, bootId, lastSequence);
+        }
     }
 
     /** Finds the cohort of a summary that ended at {@code endMillis}, and selects it for the calls that follow. */
@@ -124,6 +157,10 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
     }
 
     private void recordEvents(int metricId, int count) {
+        if (count == 0 || counter.getActivations().hasAddedEvents(metricId)) {
+            return;
+        }
+        hasEvents = true;
         state.recordEvents(slot, modelId, metricId, count);
         if (formerCohortId != RobotState.NO_COHORT) {
             counter.addStaleEvents(formerCohortId, metricId, formerEndMillis, modelId, count);

@@ -58,6 +58,11 @@ public final class PartitionQueries {
         return state.counter.createUpdate(sinceVersion);
     }
 
+    /** See {@link PartitionCounter#createCompleteUpdate}. */
+    public CountUpdate createCompleteCountUpdate(long sinceVersion) {
+        return state.counter.createCompleteUpdate(sinceVersion);
+    }
+
     /** Any thread may call the result. */
     public Supplier<FleetHistory> captureHistory() {
         return state.counter.captureHistory();

@@ -203,6 +203,10 @@ final class PartitionState {
         return feature.isSupportedAt(featureLevel);
     }
 
+    boolean supportsActivationCounts() {
+        return featureLevel >= FeatureLevels.SEVENTH;
+    }
+
     /** Returns whether blocks extend an {@link OpenReportPeriod}, instead of rewriting their robot's timeline. */
     boolean supportsOpenReportPeriods() {
         return featureLevel >= FeatureLevels.SEVENTH;

@@ -28,6 +28,9 @@ final class ReportApplier {
 
     static final long MAX_SEQUENCE = 1L << 62;
 
+    /** After an outage of the partition, each connected robot's counts arrive within this time. */
+    private static final long COUNTS_TIMEOUT_MILLIS = 5000;
+
     private final PartitionState state;
     private final RobotRows robotRows;
     private final ReportBatch batch;
@@ -150,7 +153,7 @@ final class ReportApplier {
 
     /**
      * The summaries of a late block may have expired. Those of a timely one are on their way, and only a failure loses them. A
-     * critical event does not wait for them.
+     * critical event does not wait for them. A block that an activation's counts may cover waits for those, which do not expire.
      */
     private void scoreIfRequired(int row, EncodedBlock block) {
         int slot = slots[row];
@@ -161,7 +164,13 @@ final class ReportApplier {
             return;
         }
         boolean late = block.ageMillis() + columns.getInt(row, ReportColumn.SPAN_MILLIS) > getMaxTimelyAge(row);
-        if (late || containsCriticalEvent(row, block)) {
+        boolean awaitsCounts = !block.isGap()
+                && !state.deferredBlocks.isFull()
+                && columns.getInt(row, ReportColumn.EARLIER_BOOT) == 0
+                && state.counter
+                        .getActivations()
+                        .awaitsCounts(columns.getInt(row, ReportColumn.ROBOT_ID), bootId, block.firstSequence());
+        if (!awaitsCounts && (late || containsCriticalEvent(row, block))) {
             scoreBlock(row, readBlock(row, block.offset()), bootId);
         } else if (state.supports(PartitionFeature.DEFERRED_BLOCKS) && !block.isGap()) {
             state.deferredBlocks.addBlock(DeferredBlock.newBuilder()
@@ -171,6 +180,7 @@ final class ReportApplier {
                     .setFirstSequence(block.firstSequence())
                     .setReportCount(block.reportCount())
                     .setEndMillis(state.clockMillis - getMillisSinceArrival(row) - block.ageMillis())
+                    .setHoldUntilMillis(awaitsCounts ? state.clockMillis + COUNTS_TIMEOUT_MILLIS : 0)
                     .setReports(ByteString.copyFrom(reports, block.offset(), block.sizeBytes()))
                     .setMetricNames(metricNames
                             .get(columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX))
@@ -199,6 +209,9 @@ final class ReportApplier {
             scorer.scoreBlock(block, readTotals(row), namesIndex != 0, arrivalMillis);
         } else {
             scorer.scoreRanges(block, ranges, arrivalMillis);
+        }
+        if (!ranges.isEmpty()) {
+            recorder.publishScoredEvents(bootId, ranges.get(ranges.size() - 1).last());
         }
     }
 

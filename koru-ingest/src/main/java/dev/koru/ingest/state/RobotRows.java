@@ -138,7 +138,7 @@ final class RobotRows {
     }
 
     /** Marks reports as scored, and returns true, if they continue the last scored range of the current boot. */
-    boolean tryExtendScoredRange(int slot, long bootId, long firstSequence, int reportCount) {
+    boolean tryExtendScoredRange(int slot, long bootId, long firstSequence, long reportCount) {
         boolean continuesRange = isCurrentBoot(slot, bootId) && get(slot, Field.SCORED_NEXT_SEQUENCE) == firstSequence;
         if (continuesRange) {
             set(slot, Field.SCORED_NEXT_SEQUENCE, firstSequence + reportCount);

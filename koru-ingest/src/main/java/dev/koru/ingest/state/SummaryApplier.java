@@ -1,5 +1,6 @@
 package dev.koru.ingest.state;
 
+import dev.koru.count.ActivationTracker;
 import dev.koru.count.PartitionCounter;
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.migration.ChangeListTimelines;
@@ -10,6 +11,7 @@ import dev.koru.protocol.report.MetricSummaryReader;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.report.SummaryBatchWriter;
 import dev.koru.protocol.report.SummaryColumn;
+import dev.koru.protocol.wire.ActivationCounts;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.RobotStatusPage;
@@ -39,6 +41,10 @@ final class SummaryApplier {
     private final long sealMillis;
     private final Set<Integer> refusedRobotIds = new TreeSet<>();
     private int metricsOffset;
+
+    /** Those of the current row. */
+    private @Nullable ActivationCounts counts;
+
     private boolean gatewayFault;
     private long acceptedCount;
     private long lateCount;
@@ -89,7 +95,12 @@ final class SummaryApplier {
         int[] waitMillis = new int[slots.length];
         int summaryCount = 0;
         int changeIndex = 0;
+        int countsIndex = 0;
         for (int row = 0; row < slots.length; row++) {
+            counts = countsIndex < batch.getCountedRowsCount()
+                            && batch.getCountedRows(countsIndex).getRowIndex() == row
+                    ? batch.getCountedRows(countsIndex++).getCounts()
+                    : null;
             boolean hasChange = changeIndex < batch.getChangesCount()
                     && batch.getChanges(changeIndex).getRowIndex() == row;
             if (!applyRow(
@@ -256,17 +267,56 @@ final class SummaryApplier {
         if (state.toEpochMillis(endMillis) < state.robots.getLastDepartureEpochMillis() && getCounterFlags(row) == 0) {
             recorder.selectCohortAt(endMillis);
         }
-        if (markScored(row, highestSequence == 0)) {
+        if (counts != null) {
+            applyCountedSummary(row, counts, endMillis);
+        } else if (markScored(row, highestSequence == 0)) {
             scoreSummary(row, endMillis);
+            recorder.extendActivation(
+                    columns.getLong(row, SummaryColumn.BOOT_ID),
+                    columns.getLong(row, SummaryColumn.FIRST_REPORT_SEQUENCE),
+                    columns.getInt(row, SummaryColumn.REPORT_COUNT),
+                    endMillis,
+                    columns.getInt(row, SummaryColumn.WORKING_MILLIS));
         } else if (getCounterFlags(row) != 0) {
             recorder.addSummary(endMillis, 0, 0, 0, 0, 0, 0, 0, getCounterFlags(row));
         }
         return sequence;
     }
 
+    /** The counts cover all reports since the previous ones, unless any of these has been scored. The summary then counts by itself. */
+    private void applyCountedSummary(int row, ActivationCounts rowCounts, long endMillis) {
+        ActivationTracker activations = state.counter.getActivations();
+        int robotId = columns.getInt(row, SummaryColumn.ROBOT_ID);
+        long bootId = columns.getLong(row, SummaryColumn.BOOT_ID);
+        int reportCount = columns.getInt(row, SummaryColumn.REPORT_COUNT);
+        long nextSequence = rowCounts.getFirstReportSequence() + rowCounts.getReportCount();
+        boolean isCurrent = robotRows.isCurrentBoot(slots[row], bootId) && !recorder.hasLeftCohort();
+        long firstSequence = isCurrent
+                ? activations.findFirstNewReport(robotId, bootId, rowCounts).orElse(0)
+                : 0;
+        if (firstSequence > 0
+                && firstSequence < nextSequence
+                && firstSequence <= nextSequence - reportCount
+                && markRangeScored(row, firstSequence, nextSequence)) {
+            recorder.addCounts(
+                    bootId, rowCounts, endMillis, reportCount, columns.getInt(row, SummaryColumn.WORKING_MILLIS));
+            if (reportCount > 0) {
+                scoreSummary(row, endMillis);
+            }
+            activations.finishSummary();
+        } else if (reportCount > 0) {
+            if (markRangeScored(row, nextSequence - reportCount, nextSequence)) {
+                scoreSummary(row, endMillis);
+                recorder.publishScoredEvents(bootId, nextSequence - 1);
+            }
+            if (isCurrent) {
+                activations.adoptCounts(robotId, bootId, rowCounts);
+            }
+        }
+    }
+
     /** Returns false, and leaves the summary's other reports to the bulk lane, if that has already scored any of them. */
     private boolean markScored(int row, boolean isFirstOfBoot) {
-        int slot = slots[row];
         long bootId = columns.getLong(row, SummaryColumn.BOOT_ID);
         long first = columns.getLong(row, SummaryColumn.FIRST_REPORT_SEQUENCE);
         int reportCount = columns.getInt(row, SummaryColumn.REPORT_COUNT);
@@ -274,10 +324,16 @@ final class SummaryApplier {
             recordUnmatchedSummary(row, bootId, isFirstOfBoot);
             return true;
         }
-        return robotRows.tryExtendScoredRange(slot, bootId, first, reportCount)
+        return markRangeScored(row, first, first + reportCount);
+    }
+
+    /** Marks the reports from {@code first} until before {@code next}, unless any of them has been scored. */
+    private boolean markRangeScored(int row, long first, long next) {
+        long bootId = columns.getLong(row, SummaryColumn.BOOT_ID);
+        return robotRows.tryExtendScoredRange(slots[row], bootId, first, next - first)
                 || state.robots
-                        .getRobotForChange(slot)
-                        .markScoredIfNew(bootId, new RangeSet.Range(first, first + reportCount - 1));
+                        .getRobotForChange(slots[row])
+                        .markScoredIfNew(bootId, new RangeSet.Range(first, next - 1));
     }
 
     /** A summary without reports is a signal, or does not name them. Only the latter makes hasUnmatchedSummaries true. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.Summary;
 import dev.koru.protocol.wire.SummaryBatch;
+import java.util.function.Predicate;
 
 /** Builds a {@link SummaryBatch}. */
 public final class SummaryBatchWriter extends BatchWriter {
@@ -27,6 +28,11 @@ public final class SummaryBatchWriter extends BatchWriter {
 
     /** Adds the summaries and the status of {@code frame}. */
     public void addFrame(int robotId, long bootId, int waitMillis, ReportFrame frame) {
+        addFrame(robotId, bootId, waitMillis, frame, summary -> true);
+    }
+
+    /** Like the other overload. {@code needsCounts} is called for each summary that has counts, and selects those that keep them. */
+    public void addFrame(int robotId, long bootId, int waitMillis, ReportFrame frame, Predicate<Summary> needsCounts) {
         if (frame.hasStatus()) {
             batch.addChanges(
                     createChange().setStatus(frame.getStatus()).setStatusDelayMillis(frame.getStatusDelayMillis()));
@@ -35,12 +41,14 @@ public final class SummaryBatchWriter extends BatchWriter {
             addRow(robotId, bootId, waitMillis, Summary.getDefaultInstance(), 0);
         }
         for (int index = 0; index < frame.getSummariesCount(); index++) {
+            addCounts(frame.getSummaries(index), needsCounts);
             addRow(robotId, bootId, waitMillis, frame.getSummaries(index), 0);
         }
     }
 
     /** See {@link #REROUTED_FLAG}. */
     public void addReroutedSummary(int robotId, long bootId, int waitMillis, Summary summary) {
+        addCounts(summary, rerouted -> true);
         addRow(robotId, bootId, waitMillis, summary, REROUTED_FLAG);
     }
 
@@ -51,7 +59,8 @@ public final class SummaryBatchWriter extends BatchWriter {
 
     @Override
     public int estimateSizeBytes() {
-        return ROW_BYTES * (columns.getRowCount() + 2 * batch.getChangesCount()) + getPayloadBytes();
+        return ROW_BYTES * (columns.getRowCount() + 2 * (batch.getChangesCount() + batch.getCountedRowsCount()))
+                + getPayloadBytes();
     }
 
     @Override
@@ -66,6 +75,14 @@ public final class SummaryBatchWriter extends BatchWriter {
 
     private SummaryBatch.ConnectionChange.Builder createChange() {
         return SummaryBatch.ConnectionChange.newBuilder().setRowIndex(columns.getRowCount());
+    }
+
+    private void addCounts(Summary summary, Predicate<Summary> needsCounts) {
+        if (summary.hasActivationCounts() && needsCounts.test(summary)) {
+            batch.addCountedRows(SummaryBatch.CountedRow.newBuilder()
+                    .setRowIndex(columns.getRowCount())
+                    .setCounts(summary.getActivationCounts()));
+        }
     }
 
     private void addRow(int robotId, long bootId, int waitMillis, Summary summary, int flags) {

@@ -55,6 +55,10 @@ final class EventReporter {
         robot.getRobot().submitReport(createReport(0, eventCount, eventCount, 0));
     }
 
+    long countEvents(String metric) {
+        return eventCounts.getOrDefault(metric, 0L);
+    }
+
     ExactGateCounts.RobotRecord getRecord() {
         return new ExactGateCounts.RobotRecord(
                 robot.getMachine().getName(),

@@ -152,6 +152,14 @@ final class FaultCatalog {
         return network::heal;
     }
 
+    /** Keeps every partition from committing, or from being reached. The controllers and gateways work on. */
+    Runnable cutPartitions() {
+        List<String> names =
+                cluster.listNodes().stream().map(VirtualNode::getName).toList();
+        network.partition(names, names, random.nextBoolean() ? Port.INGEST : Port.INGEST_RAFT);
+        return network::heal;
+    }
+
     /** Splits nodes and robots into two sides. */
     Runnable splitNetwork() {
         List<List<String>> sides = List.of(new ArrayList<>(), new ArrayList<>());

@@ -13,6 +13,7 @@ import dev.koru.api.robot.WorstRobotQuery;
 import dev.koru.api.rollout.Evidence;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.StageSpec;
+import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.simulator.history.ExactGateCounts;
 import dev.koru.testkit.Simulation;
 import java.io.IOException;
@@ -21,6 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -28,7 +31,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a rollout with critical events under random faults, moves and splits, and then compares the gate's counts with the robots'
- * records. The rollout is in shadow mode, so that the gate counts until the end.
+ * records. The rollout is in shadow mode, so that the gate counts until the end. The faults delay, repeat and lose counters on both of
+ * their transports, and no controller may ever count more events than the robots have had.
  */
 final class GateCountRun {
     private static final Logger LOG = LoggerFactory.getLogger(GateCountRun.class);
@@ -40,6 +44,14 @@ final class GateCountRun {
     /** Above the events of any run. One last report adds this many, and the alarm then shows the gate's count. */
     private static final int CRITICAL_COUNT = 10_000;
 
+    /** In the order in which {@link #startRollout} defines the named ones. */
+    private static final Map<String, Integer> METRIC_IDS = new TreeMap<>(Map.of(
+            EventReporter.TAKEOVER, BuiltInMetrics.TAKEOVER,
+            EventReporter.SAFETY_STOP, BuiltInMetrics.SAFETY_STOP,
+            EventReporter.COLLISION, BuiltInMetrics.FIRST_CUSTOM_ID,
+            EventReporter.SLIP, BuiltInMetrics.FIRST_CUSTOM_ID + 1));
+
+    private static final Duration SAMPLE_PERIOD = Duration.ofMillis(200);
     private static final Duration SETTLING_TIMEOUT = Duration.ofMinutes(3);
 
     private final Simulation simulation;
@@ -49,6 +61,11 @@ final class GateCountRun {
     private final VirtualOperator operator;
     private final VirtualModel model = new VirtualModel(1);
     private final List<EventReporter> reporters = new ArrayList<>();
+
+    /** The first excess of each controller and metric. */
+    private final Map<String, String> excessCounts = new TreeMap<>();
+
+    private boolean sampling = true;
 
     private GateCountRun(long seed) throws IOException {
         simulation = new Simulation(seed);
@@ -62,6 +79,7 @@ final class GateCountRun {
     static List<String> runSeed(long seed) throws IOException {
         GateCountRun run = new GateCountRun(seed);
         run.startRollout();
+        run.sampleControllerCounts();
         run.runFaults();
         return run.checkCounts();
     }
@@ -99,11 +117,44 @@ final class GateCountRun {
         simulation.runFor(Duration.ofSeconds(5));
     }
 
+    private void sampleControllerCounts() {
+        if (!sampling) {
+            return;
+        }
+        simulation.schedule(SAMPLE_PERIOD, this::sampleControllerCounts);
+        for (VirtualNode node : cluster.listControllers()) {
+            METRIC_IDS.forEach((metric, id) -> node.readCounts(counts -> GateCountReader.countEvents(counts, model, id))
+                    .thenAccept(count -> {
+                        long maxCount = reporters.stream()
+                                .mapToLong(reporter -> reporter.countEvents(metric))
+                                .sum();
+                        if (sampling && count > maxCount) {
+                            excessCounts.putIfAbsent(
+                                    node.getName() + metric,
+                                    "%s had %d events of %s at %d ms, expected at most %d"
+                                            .formatted(
+                                                    node.getName(),
+                                                    count,
+                                                    metric,
+                                                    simulation.getTimeMillis(),
+                                                    maxCount));
+                        }
+                    }));
+        }
+    }
+
     private void runFaults() {
         long endMillis = simulation.getTimeMillis() + simulation.getRandom().nextLong(30_000, 90_000);
         FaultCatalog catalog = new FaultCatalog(simulation, cluster, fleet);
         // Few random faults outlast the summaries, so that the gate depends on the spooled reports.
         simulation.schedule(Duration.ofSeconds(28), catalog.disconnectRobot());
+        if (simulation.getRandom().nextBoolean()) {
+            long startMillis = simulation.getRandom().nextLong(20_000);
+            Duration duration = Duration.ofMillis(simulation.getRandom().nextLong(3000, 100_000));
+            simulation.schedule(
+                    Duration.ofMillis(startMillis), () -> simulation.schedule(duration, catalog.cutPartitions()));
+            endMillis = Math.max(endMillis, simulation.getTimeMillis() + startMillis + duration.toMillis());
+        }
         new FaultSchedule(simulation, cluster, catalog, endMillis);
         while (simulation.getTimeMillis() <= endMillis) {
             simulation.runFor(Duration.ofMillis(simulation.getRandom().nextLong(20_000)));
@@ -146,6 +197,17 @@ final class GateCountRun {
         ALL_METRICS.forEach(metric -> failures.addAll(
                 checker.checkRobotCounts(metric, CRITICAL_METRICS.contains(metric), readRobotCounts(metric))));
 
+        failures.addAll(excessCounts.values());
+        sampling = false;
+        for (VirtualNode node : cluster.listControllers()) {
+            METRIC_IDS.forEach((metric, id) -> {
+                CompletableFuture<Long> count =
+                        node.readCounts(counts -> GateCountReader.countEvents(counts, model, id));
+                simulation.runUntil(count::isDone, SETTLING_TIMEOUT);
+                checker.checkControllerCount(node.getName(), metric, count.join())
+                        .ifPresent(failures::add);
+            });
+        }
         simulation
                 .choose(reporters.stream().filter(EventReporter::runsCandidate).toList())
                 .submitCriticalEvents(CRITICAL_COUNT);

@@ -6,6 +6,8 @@ import dev.koru.api.ErrorCode;
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.consensus.LogOptions;
+import dev.koru.controller.Controller;
+import dev.koru.count.FleetCounts;
 import dev.koru.ingest.IngestOptions;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.Environment;
@@ -38,7 +40,7 @@ final class VirtualNode {
             new IngestOptions(4096, 1 << 20, new LogOptions(32 << 10, 8 << 20), Optional.empty());
 
     private record Instance(
-            EventLoop clientLoop, Node node, @Nullable ControllerApi api) {}
+            EventLoop clientLoop, Node node, @Nullable Controller controller) {}
 
     private final Simulation simulation;
     private final NodeConfig config;
@@ -119,11 +121,18 @@ final class VirtualNode {
 
     /** Calls the API from a thread of the node, as the HTTP server does. The future stays incomplete if the node dies. */
     <T> CompletableFuture<T> callApi(Function<ControllerApi, CompletableFuture<T>> request) {
-        ControllerApi api = process == null ? null : process.api;
+        ControllerApi api = process == null || process.controller == null ? null : process.controller.getApi();
         if (process == null || api == null || !machine.isRunning()) {
             return CompletableFuture.failedFuture(new ApiException(ErrorCode.UNAVAILABLE, "connection refused"));
         }
         return CompletableFuture.completedFuture(api).thenComposeAsync(request, process.clientLoop);
+    }
+
+    /** Applies {@code reader} to the counts of the controller's gates. The future stays incomplete unless that controller runs. */
+    <T> CompletableFuture<T> readCounts(Function<FleetCounts, T> reader) {
+        return process == null || process.controller == null || !machine.isRunning()
+                ? new CompletableFuture<>()
+                : process.controller.readCounts(reader);
     }
 
     private void supervise() {
@@ -148,9 +157,9 @@ final class VirtualNode {
                 config,
                 new Credentials(SharedCredentials.NODE.identity(), trustRoots),
                 new CompositeMeterRegistry());
-        ControllerApi api = null;
+        Controller controller = null;
         if (isController()) {
-            api = node.startController(SharedCredentials.AUTHORITY.robots());
+            controller = node.startController(SharedCredentials.AUTHORITY.robots());
         }
         if (getSpec().roles().contains(NodeRole.INGEST)) {
             node.startIngest(ingestOptions);
@@ -158,6 +167,6 @@ final class VirtualNode {
         if (getSpec().roles().contains(NodeRole.GATEWAY)) {
             node.startGateway(2);
         }
-        process = new Instance(environment.createEventLoop("client"), node, api);
+        process = new Instance(environment.createEventLoop("client"), node, controller);
     }
 }

@@ -82,6 +82,17 @@ public final class ExactGateCounts {
                 .toList();
     }
 
+    /** Checks the events on all models that the gates of one controller have. */
+    public Optional<String> checkControllerCount(String nodeName, String metric, long eventCount) {
+        return checkCount(
+                nodeName + "'s events of " + metric,
+                eventCount,
+                robots.stream()
+                        .mapToLong(robot -> robot.eventCounts().getOrDefault(metric, 0L))
+                        .sum(),
+                robots.stream().mapToLong(this::countLostReports).sum());
+    }
+
     /** Checks the number of critical events in the gate's alarm. */
     public Optional<String> checkCriticalCount(String metric, long eventCount) {
         return checkCount(

@@ -1,0 +1,64 @@
+package dev.koru.agent.report;
+
+import dev.koru.count.Debounce;
+import dev.koru.count.IncidentKind;
+import dev.koru.protocol.report.ActivationLimits;
+import dev.koru.protocol.report.RobotLimits;
+import dev.koru.protocol.wire.ActivationCounts;
+
+/** Debounces and counts the events of one metric. The counts begin anew with each activation, and a burst continues across them. */
+final class MetricCounter {
+    private static final long NEVER = Long.MIN_VALUE / 4;
+
+    private final int metricId;
+    private int debounceMillis = Debounce.MAX_MILLIS;
+    private long lastEventMillis = NEVER;
+    private long lastKeptMillis = NEVER;
+    private int rawCount;
+    private int debouncedCount;
+    private int recountCount;
+
+    MetricCounter(int metricId) {
+        this.metricId = metricId;
+    }
+
+    void setDebounceMillis(int newDebounceMillis) {
+        debounceMillis = newDebounceMillis;
+    }
+
+    boolean hasEvents() {
+        return rawCount > 0;
+    }
+
+    /** Returns whether another summary could exceed the limit. */
+    boolean isFull() {
+        return rawCount > ActivationLimits.MAX_EVENT_COUNT - RobotLimits.MAX_EVENT_COUNT;
+    }
+
+    /** Counts the {@code count} events of one summary as one incident. */
+    void addEvents(int count, long endMillis) {
+        IncidentKind kind = Debounce.classifyEvent(
+                Math.abs(endMillis - lastEventMillis), Math.abs(endMillis - lastKeptMillis), debounceMillis);
+        rawCount += count;
+        debouncedCount += kind == IncidentKind.REPEAT ? 1 : 0;
+        recountCount += kind == IncidentKind.RECOUNT ? 1 : 0;
+        lastEventMillis = endMillis;
+        lastKeptMillis = kind == IncidentKind.DROPPED ? lastKeptMillis : endMillis;
+    }
+
+    void writeTo(ActivationCounts.Builder counts, long endMillis) {
+        counts.addCountersBuilder()
+                .setMetricId(metricId)
+                .setRawCount(rawCount)
+                .setDebouncedCount(debouncedCount)
+                .setRecountCount(recountCount)
+                .setAgeMillis((int) Math.max(0, Math.min(Integer.MAX_VALUE, endMillis - lastEventMillis)))
+                .setDebounceMillis(debounceMillis);
+    }
+
+    void resetCounts() {
+        rawCount = 0;
+        debouncedCount = 0;
+        recountCount = 0;
+    }
+}

@@ -1,0 +1,145 @@
+package dev.koru.gateway;
+
+import dev.koru.count.PartitionCounter;
+import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.StableIds;
+import dev.koru.protocol.report.ActivationLimits;
+import dev.koru.protocol.report.RobotLimits;
+import dev.koru.protocol.wire.Acknowledgement;
+import dev.koru.protocol.wire.ActivationCounts;
+import dev.koru.protocol.wire.IncidentCounter;
+import dev.koru.protocol.wire.MetricDebounce;
+import dev.koru.protocol.wire.ReportFrame;
+import dev.koru.protocol.wire.RobotCounters;
+import dev.koru.protocol.wire.Summary;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Passes the changed counters of one active session to the {@link CounterLink}. Runs on its shard's event loop, except where noted. */
+final class CounterForwarder {
+    private final RobotSession session;
+    private final Shard shard;
+    private final long bootId;
+    private @Nullable List<MetricDebounce> sentDebounces;
+
+    // The robot's state in its latest summary with counts.
+    private long modelId;
+    private boolean working;
+    private long reportingUntilMillis = Long.MIN_VALUE;
+
+    // The end of the counts that were last written to a batch. Only the lane's thread uses them.
+    private long writtenFirstSequence;
+    private long writtenNextSequence;
+
+    CounterForwarder(RobotSession session, Shard shard, long bootId) {
+        this.session = session;
+        this.shard = shard;
+        this.bootId = bootId;
+    }
+
+    /** Returns {@code frame} as the partitions can read it. */
+    ReportFrame forwardCounters(ReportFrame frame, long nowMillis) {
+        for (int index = 0; index < frame.getSummariesCount(); index++) {
+            Summary summary = frame.getSummaries(index);
+            if (summary.hasActivationCounts() && !isSupported()) {
+                return removeCounts(frame);
+            }
+            if (summary.getStopped()) {
+                reportingUntilMillis = Long.MIN_VALUE;
+            } else if (summary.hasActivationCounts()
+                    && summary.getAgeMillis() <= RobotLimits.LATE_AGE_MILLIS
+                    && !ActivationLimits.endsActivation(summary)
+                    && StableIds.toSiteId(summary.getSiteId())
+                            == session.getPlacement().siteId()) {
+                modelId = summary.getModelId();
+                working = summary.getWorkingMillis() > 0;
+                reportingUntilMillis = nowMillis + PartitionCounter.SILENCE_TIMEOUT_MILLIS;
+                if (hasNewEvents(summary.getActivationCounts())) {
+                    sendCounters(summary, nowMillis - summary.getAgeMillis());
+                }
+            }
+        }
+        return frame;
+    }
+
+    /** Returns false if the partition can derive the counts of {@code summary} from the previous row. Call it on the lane's thread, for each row. */
+    boolean needsCounts(Summary summary) {
+        ActivationCounts counts = summary.getActivationCounts();
+        boolean follows = counts.getFirstReportSequence() == writtenFirstSequence
+                && summary.getFirstReportSequence() == writtenNextSequence;
+        writtenFirstSequence = counts.getFirstReportSequence();
+        writtenNextSequence = writtenFirstSequence + counts.getReportCount();
+        return !follows || counts.getCountersCount() > 0 || ActivationLimits.endsActivation(summary);
+    }
+
+    /** For the active connection of a robot that has {@code CAPABILITY_ACTIVATIONS}. */
+    void completeAcknowledgement(Acknowledgement.Builder acknowledgement) {
+        if (isSupported()) {
+            List<MetricDebounce> debounces = shard.getServices()
+                    .counters()
+                    .getMetrics()
+                    .getDebounces(session.getPlacement().cohortId());
+            acknowledgement.setReadsActivationCounts(true);
+            if (!debounces.equals(sentDebounces)) {
+                acknowledgement.addAllDebounces(debounces);
+            }
+            sentDebounces = debounces;
+        }
+    }
+
+    /** Counts the robot if it sends counters, and is in one of {@code partitionIds}. */
+    void addToGauges(GaugeWriter gauges, Set<Integer> partitionIds, long nowMillis) {
+        if (nowMillis < reportingUntilMillis && partitionIds.contains(getPartitionId())) {
+            gauges.addRobot(session.getPlacement().cohortId(), modelId, working);
+        }
+    }
+
+    private boolean isSupported() {
+        return FeatureLevels.supportsActivationCounts(
+                shard.getView().getClusterView().settings());
+    }
+
+    private int getPartitionId() {
+        return shard.getView().getPartitionId(session.getPlacement().siteId());
+    }
+
+    private static boolean hasNewEvents(ActivationCounts counts) {
+        for (int index = 0; index < counts.getCountersCount(); index++) {
+            if (counts.getCounters(index).getAgeMillis() == 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void sendCounters(Summary summary, long endMillis) {
+        CounterLink link = shard.getServices().counters();
+        RobotCounters.Builder counters = RobotCounters.newBuilder()
+                .setRobotId(session.getPlacement().robotId())
+                .setBootId(bootId)
+                .setCohortId(session.getPlacement().cohortId())
+                .setModelId(summary.getModelId());
+        ActivationCounts.Builder counts = counters.getCountsBuilder()
+                .setFirstReportSequence(summary.getActivationCounts().getFirstReportSequence());
+        for (IncidentCounter counter : summary.getActivationCounts().getCountersList()) {
+            if (link.getMetrics().hasMetric(counter.getMetricId())) {
+                counts.addCounters(counter);
+            }
+        }
+        link.addChange(
+                new CounterLink.Change(counters.build(), shard.getView().getGeneration(), getPartitionId(), endMillis));
+    }
+
+    /** A restore can lower the feature level. The partition then reads the summaries and raw reports. */
+    private static ReportFrame removeCounts(ReportFrame frame) {
+        return frame.toBuilder()
+                .clearSummaries()
+                .addAllSummaries(frame.getSummariesList().stream()
+                        .filter(summary -> !ActivationLimits.endsActivation(summary))
+                        .map(summary ->
+                                summary.toBuilder().clearActivationCounts().build())
+                        .toList())
+                .build();
+    }
+}

@@ -1,0 +1,60 @@
+package dev.koru.protocol.report;
+
+import static dev.koru.protocol.report.HealthReport.checkRange;
+
+import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.wire.ActivationCounts;
+import dev.koru.protocol.wire.IncidentCounter;
+import dev.koru.protocol.wire.Summary;
+
+/** The bounds of {@link ActivationCounts}. An agent begins a new activation before it exceeds one. */
+public final class ActivationLimits {
+    public static final int MAX_EVENT_COUNT = 1 << 30;
+    private static final int MAX_COUNTER_COUNT = BuiltInMetrics.FIRST_CUSTOM_ID + MetricNames.MAX_COUNT;
+    private static final long MAX_REPORT_COUNT = 1L << 40;
+    private static final long MAX_SEQUENCE = 1L << 48;
+
+    /** Larger than a valid counter, and than the other fields of the counts. Bounds unknown fields. */
+    private static final int MAX_PART_BYTES = 64;
+
+    private ActivationLimits() {}
+
+    /** Returns whether {@code summary} only carries the final counts of an activation. */
+    public static boolean endsActivation(Summary summary) {
+        return summary.hasActivationCounts() && summary.getReportCount() == 0;
+    }
+
+    /** Throws {@link IllegalArgumentException} if the counts of {@code summary} are invalid. */
+    public static void validateCounts(Summary summary) {
+        ActivationCounts counts = summary.getActivationCounts();
+        checkRange("the number of counters", counts.getCountersCount(), MAX_COUNTER_COUNT);
+        checkRange(
+                "activation_counts size",
+                counts.getSerializedSize(),
+                MAX_PART_BYTES * (1L + counts.getCountersCount()));
+        checkRange("the activation's first_report_sequence less 1", counts.getFirstReportSequence() - 1, MAX_SEQUENCE);
+        checkRange("the activation's report_count less 1", counts.getReportCount() - 1, MAX_REPORT_COUNT);
+        checkRange("acknowledged_report_count", counts.getAcknowledgedReportCount(), counts.getReportCount());
+        checkRange(
+                "the activation's working_millis",
+                counts.getWorkingMillis(),
+                counts.getReportCount() * RobotLimits.MAX_INTERVAL_MILLIS);
+        long nextSequence = counts.getFirstReportSequence() + counts.getReportCount();
+        if (!endsActivation(summary) && summary.getFirstReportSequence() + summary.getReportCount() != nextSequence) {
+            throw new IllegalArgumentException(
+                    "activation_counts end before report " + nextSequence + ", expected the end of their summary");
+        }
+        int previousMetricId = -1;
+        for (IncidentCounter counter : counts.getCountersList()) {
+            if (counter.getMetricId() <= previousMetricId) {
+                throw new IllegalArgumentException("a counter's metric_id is " + counter.getMetricId()
+                        + ", expected more than " + previousMetricId);
+            }
+            previousMetricId = counter.getMetricId();
+            checkRange("raw_count", counter.getRawCount(), MAX_EVENT_COUNT);
+            checkRange("debounced_count", counter.getDebouncedCount(), counter.getRawCount());
+            checkRange("recount_count", counter.getRecountCount(), counter.getRawCount() - counter.getDebouncedCount());
+            checkRange("a counter's age_millis", counter.getAgeMillis(), Integer.MAX_VALUE);
+        }
+    }
+}

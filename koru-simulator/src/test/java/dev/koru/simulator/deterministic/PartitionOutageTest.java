@@ -1,0 +1,232 @@
+package dev.koru.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.koru.api.fleet.Selector;
+import dev.koru.api.rollout.DecisionKind;
+import dev.koru.api.rollout.RolloutSpec;
+import dev.koru.api.rollout.StageSpec;
+import dev.koru.count.CountListener;
+import dev.koru.count.FleetCounts;
+import dev.koru.count.IncidentKind;
+import dev.koru.count.ModelCounts;
+import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.report.HealthReport;
+import dev.koru.runtime.Port;
+import dev.koru.testkit.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The gate sees harm while no partition can commit ({@code INGEST_RAFT}) or be reached ({@code INGEST}). */
+class PartitionOutageTest {
+    private static final Duration OUTAGE = Duration.ofSeconds(100);
+
+    private final Simulation simulation = new Simulation(1);
+    private final VirtualCluster cluster = new VirtualCluster(simulation);
+    private final VirtualFleet fleet = new VirtualFleet(simulation, true);
+    private final VirtualClient client = new VirtualClient(simulation, cluster);
+    private final VirtualOperator operator = new VirtualOperator(simulation, cluster, fleet, client);
+
+    PartitionOutageTest() throws IOException {
+        simulation.runFor(Duration.ofSeconds(5));
+        operator.loadFleet();
+        fleet.startRobots(cluster.listGatewayAddresses());
+        simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"INGEST", "INGEST_RAFT"})
+    void harmfulCanariesRevertDuringAnOutage(Port port) {
+        VirtualModel model = startHeldRollout(List.of());
+        checkRevertDuringOutage(model, port);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"INGEST", "INGEST_RAFT"})
+    void harmfulPromotedModelRevertsDuringAnOutage(Port port) {
+        VirtualModel model = operator.promoteModel();
+        simulation.runFor(Duration.ofMinutes(2));
+        assertThat(countRobotsOn(model)).isEqualTo(fleet.listRobots().size());
+        checkRevertDuringOutage(model, port);
+    }
+
+    @Test
+    void criticalEventRollsBackDuringAnOutage() {
+        VirtualModel model = startHeldRollout(List.of(new RolloutSpec.CriticalEvent("safety_stop", 2)));
+        submitSafetyStop(model);
+        simulation.runFor(Duration.ofSeconds(15));
+        cutPartitions(Port.INGEST_RAFT);
+        simulation.runFor(Duration.ofSeconds(20));
+        assertThat(countRobotsOn(model)).isPositive();
+
+        submitSafetyStop(model);
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(countRobotsOn(model)).isZero();
+    }
+
+    @Test
+    void candidateIsGrantedOnlyAfterTheGateHasReadTheRecoveredPartition() {
+        VirtualModel model = startHeldRollout(List.of());
+        cutPartitions(Port.INGEST_RAFT);
+        simulation.runFor(Duration.ofSeconds(130));
+        assertThat(countRobotsOn(model)).isZero();
+
+        // The partitions commit again, and the leader's gate reads nothing.
+        String leaderName = client.call(api -> api.cluster().getStatus()).leader();
+        cluster.listControllers().stream()
+                .filter(node -> node.getName().equals(leaderName))
+                .forEach(node -> node.getMachine().stallThread("controller-gate", Duration.ofSeconds(30)));
+        simulation.getNetwork().heal();
+        runWithoutRobotsOn(model, Duration.ofSeconds(30));
+
+        simulation.runUntil(() -> countRobotsOn(model) > 0, Duration.ofMinutes(1));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"INGEST", "INGEST_RAFT"})
+    void eventsAndWorkingTimeOfAnOutageCountOnce(Port port) {
+        VirtualModel model = operator.promoteModel();
+        simulation.runFor(Duration.ofMinutes(2));
+        int[] announcedCount = new int[1];
+        readCounts(counts -> subscribeToBursts(counts, announcedCount));
+        double startSeconds = sumModels(model, ModelCounts::getWorkingSeconds);
+        cutPartitions(port);
+
+        // Two robots have a burst each every 40 s, which is their usual rate. The counts of 5 minutes outlast the
+        // summaries.
+        for (int round = 0; round < 8; round++) {
+            simulation.runFor(Duration.ofSeconds(20));
+            for (int index = 0; index < 2; index++) {
+                fleet.listRobots()
+                        .get(7 * (round % 4) + 41 * index)
+                        .getRobot()
+                        .submitReport(new HealthReport(0, true, 0, 0, 2, 0, 0));
+            }
+            simulation.runFor(Duration.ofSeconds(20));
+            assertThat(announcedCount[0]).isEqualTo(2 * round + 2);
+        }
+        double robotCount = fleet.listRobots().size();
+        assertThat(sumModels(model, ModelCounts::getWorkingSeconds) - startSeconds)
+                .isCloseTo(320 * robotCount, within(2 * robotCount));
+        simulation.getNetwork().heal();
+        simulation.runFor(Duration.ofSeconds(80));
+
+        assertThat(announcedCount[0]).isEqualTo(16);
+        assertThat(sumModels(model, counts -> (double) counts.getTotalCount(BuiltInMetrics.TAKEOVER)))
+                .isEqualTo(32);
+        assertThat(sumModels(model, counts -> (double) counts.getRawCount(BuiltInMetrics.TAKEOVER)))
+                .isEqualTo(32);
+        assertThat(sumModels(model, counts -> (double) counts.getDebouncedCount(BuiltInMetrics.TAKEOVER)))
+                .isEqualTo(16);
+        assertThat(sumModels(model, ModelCounts::getWorkingSeconds) - startSeconds)
+                .isCloseTo(400 * robotCount, within(4 * robotCount));
+        assertThat(countRobotsOn(model)).isEqualTo(fleet.listRobots().size());
+    }
+
+    private void checkRevertDuringOutage(VirtualModel model, Port port) {
+        int decisionCount = client.readLog().size();
+        cutPartitions(port);
+        simulation.runFor(Duration.ofSeconds(10));
+        fleet.markBad(model, 8);
+        simulation.runUntil(() -> countRobotsOn(model) == 0, Duration.ofSeconds(30));
+        runWithoutRobotsOn(model, OUTAGE);
+        assertThat(client.readLog().stream().skip(decisionCount).map(decision -> decision.kind()))
+                .contains(DecisionKind.ROLLBACK)
+                .doesNotContain(DecisionKind.ADVANCE, DecisionKind.PROMOTE);
+        simulation.getNetwork().heal();
+        runWithoutRobotsOn(model, Duration.ofMinutes(1));
+    }
+
+    private VirtualModel startHeldRollout(List<RolloutSpec.CriticalEvent> criticalEvents) {
+        VirtualModel model = new VirtualModel(1);
+        operator.registerModel(model);
+        RolloutSpec spec = new RolloutSpec(
+                model.getName(),
+                model.getName(),
+                Selector.ALL,
+                List.of(StageSpec.of(50, false, 3600L), StageSpec.of(100, false, 20L)),
+                List.of(),
+                null,
+                false,
+                true,
+                List.of(),
+                0,
+                true,
+                0L,
+                60,
+                criticalEvents,
+                false);
+        client.mutate((api, context) -> api.rollouts().startRollout(context, spec));
+        simulation.runFor(Duration.ofMinutes(1));
+        assertThat(countRobotsOn(model)).isGreaterThan(20);
+        return model;
+    }
+
+    private void cutPartitions(Port port) {
+        List<String> names =
+                cluster.listNodes().stream().map(VirtualNode::getName).toList();
+        simulation.getNetwork().partition(names, names, port);
+    }
+
+    private void submitSafetyStop(VirtualModel model) {
+        fleet.listRobots().stream()
+                .filter(robot -> robot.isRunning(model.getDigest()))
+                .findFirst()
+                .orElseThrow()
+                .getRobot()
+                .submitReport(new HealthReport(0, true, 0, 1, 0, 0, 0));
+    }
+
+    private void runWithoutRobotsOn(VirtualModel model, Duration duration) {
+        for (long millis = 0; millis < duration.toMillis(); millis += 100) {
+            simulation.runFor(Duration.ofMillis(100));
+            assertThat(countRobotsOn(model))
+                    .as("robots on the model after %d ms", millis)
+                    .isZero();
+        }
+    }
+
+    private int countRobotsOn(VirtualModel model) {
+        return (int) fleet.listRobots().stream()
+                .filter(robot -> robot.isRunning(model.getDigest()))
+                .count();
+    }
+
+    private static CountListener subscribeToBursts(FleetCounts counts, int[] announcedCount) {
+        CountListener listener = new CountListener() {
+            @Override
+            public void onIncident(int cohort, int metricId, long modelId, IncidentKind kind) {
+                announcedCount[0] += metricId == BuiltInMetrics.TAKEOVER && kind != IncidentKind.DROPPED ? 1 : 0;
+            }
+
+            @Override
+            public void onBacklog(int cohort, long modelId, double workingSeconds) {}
+
+            @Override
+            public void onRobotChange(int cohort) {}
+        };
+        IntStream.range(0, GateCountReader.MAX_COHORT_COUNT)
+                .forEach(id -> counts.getCohort(id).subscribe(listener, id));
+        return listener;
+    }
+
+    private double sumModels(VirtualModel model, ToDoubleFunction<ModelCounts> getter) {
+        return readCounts(counts -> GateCountReader.sumModels(counts, model, getter));
+    }
+
+    private <T> T readCounts(Function<FleetCounts, T> reader) {
+        CompletableFuture<T> result = cluster.listControllers().get(0).readCounts(reader);
+        simulation.runUntil(result::isDone, Duration.ofSeconds(1));
+        return result.join();
+    }
+}
