@@ -6,6 +6,7 @@ import dev.koru.api.cluster.ClusterApi;
 import dev.koru.api.fleet.FleetApi;
 import dev.koru.api.metric.MetricApi;
 import dev.koru.api.model.ModelApi;
+import dev.koru.api.model.UploadApi;
 import dev.koru.api.policy.PolicyApi;
 import dev.koru.api.report.ReportApi;
 import dev.koru.api.robot.RobotApi;
@@ -23,6 +24,8 @@ public interface ControllerApi {
     FleetApi fleet();
 
     ModelApi models();
+
+    UploadApi uploads();
 
     RolloutApi rollouts();
 

@@ -20,6 +20,7 @@ import dev.koru.controller.api.ReportService;
 import dev.koru.controller.api.RequestExecutor;
 import dev.koru.controller.api.RobotService;
 import dev.koru.controller.api.RolloutService;
+import dev.koru.controller.api.UploadService;
 import dev.koru.controller.api.WebhookService;
 import dev.koru.controller.gate.FreezeDriver;
 import dev.koru.controller.gate.GateRunner;
@@ -28,7 +29,8 @@ import dev.koru.controller.gate.RolloutAdopter;
 import dev.koru.controller.model.ModelCopies;
 import dev.koru.controller.model.ModelFileMonitor;
 import dev.koru.controller.model.ModelReplicator;
-import dev.koru.controller.model.UploadArea;
+import dev.koru.controller.model.UploadTracker;
+import dev.koru.controller.model.UploadWriter;
 import dev.koru.controller.peer.NodeCaller;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
@@ -155,14 +157,16 @@ public final class Controller {
         NodeCaller nodes = new NodeCaller(environment.getNetwork(), context.directory(), peerLoop);
         PartitionCaller partitions = new PartitionCaller(context, peerLoop, nodes);
         ModelCopies modelCopies = new ModelCopies(nodes, replica);
-        ModelFileMonitor modelFiles = new ModelFileMonitor(context, replica, modelStore, modelCopies);
+        UploadTracker uploadTracker = new UploadTracker(replica);
+        ModelReplicator modelReplicator = new ModelReplicator(context, modelStore, peerLoop, uploadTracker);
+        ModelFileMonitor modelFiles = new ModelFileMonitor(context, replica, modelReplicator, modelCopies);
         NodeService service = new NodeService(context, replica, gateRunner, tracker, nodes, partitions, modelFiles);
         replica.getReverter().setListener(service::sendOrder);
         // The view is published first, so that nothing else delays a committed rollback.
         replica.addListener(service::onState);
         replica.addListener(gateRunner::onState);
         replica.addListener(new GrantBoundReducer(replica)::onState);
-        replica.addListener(new ModelReplicator(context, modelStore, peerLoop)::onState);
+        replica.addListener(modelReplicator::onState);
         TokenCache tokenCache = new TokenCache(environment, replica);
         replica.addListener(tokenCache::onState);
         replica.addListener(new DecisionLogger()::onState);
@@ -182,6 +186,7 @@ public final class Controller {
         ObservedGeneration.start(environment, replica, service);
         new LeaderAnnouncer(context, replica, service, nodes).start();
         modelFiles.start(peerLoop);
+        uploadTracker.start();
         service.listen(
                 environment.getNetwork(),
                 IntStream.range(0, CONNECTION_LOOP_COUNT)
@@ -194,18 +199,16 @@ public final class Controller {
 
         new RolloutAdopter(replica, partitions, requests.getBulkWorker()).start();
         RankingRecorder.start(requests, partitions);
+        UploadWriter uploadWriter = new UploadWriter(context, modelStore, modelReplicator, uploadTracker);
+        UploadService uploads = new UploadService(context, requests, uploadWriter, uploadTracker, modelCopies, tracker);
         return new Controller(
                 replica,
                 modelFiles,
                 gateRunner,
                 new ApiServices(
                         new FleetService(requests, options.maxHeapBytes()),
-                        new ModelService(
-                                context,
-                                requests,
-                                new UploadArea(environment.getDisk(), modelStore),
-                                modelCopies,
-                                tracker),
+                        new ModelService(requests, uploads, tracker),
+                        uploads,
                         new RolloutService(requests, gateRunner, partitions, tracker, observer, options.maxHeapBytes()),
                         new ReportService(requests, partitions, observer, options.maxHeapBytes()),
                         new MetricService(requests, partitions),

@@ -1,46 +1,45 @@
 package dev.koru.gateway;
 
 import dev.koru.cluster.NodeContext;
-import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.ClusterAddresses;
-import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.ModelChunk;
 import dev.koru.protocol.wire.ModelChunkRequest;
-import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.NodeAddress;
+import dev.koru.transfer.CacheFiller;
+import dev.koru.transfer.FileRequest;
+import dev.koru.transfer.ForegroundActivity;
 import dev.koru.transfer.ModelDownloader;
 import dev.koru.transfer.ModelServer;
 import dev.koru.transfer.ModelServices;
 import dev.koru.transfer.ModelStore;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Serves the models in use to admitted robots, from a disk cache that the controllers fill. It has its own threads
  * and connections, so a download never delays a directive.
  */
 final class ModelCache implements ModelServer.Policy {
-    private static final Logger LOG = LoggerFactory.getLogger(ModelCache.class);
+    /** Another gateway may have a file that this one cannot fetch. */
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(3);
 
     private final NodeContext context;
     private final EventLoop eventLoop;
     private final Executor worker;
     private final ModelStore store;
-    private final ModelDownloader downloader;
+    private final CacheFiller filler;
+    private final AssignedFiles files;
     private final SiteRateLimiter bandwidthLimiter = new SiteRateLimiter();
+    private final Map<Integer, ForegroundActivity> activitiesBySite = new HashMap<>();
     private FleetView view = FleetView.EMPTY;
-    private Map<String, Long> modelSizes = Map.of();
-    private Map<String, String> modelDigestsByFile = Map.of();
 
     ModelCache(NodeContext context) throws IOException {
         Environment environment = context.environment();
@@ -48,14 +47,17 @@ final class ModelCache implements ModelServer.Policy {
         eventLoop = environment.createEventLoop("gateway-models");
         worker = environment.createWorker("gateway-models-disk");
         store = ModelStore.open(environment.getDisk().openDirectory("model-cache"));
-        downloader = new ModelDownloader(new ModelDownloader.Context(
+        ModelDownloader.Context downloads = new ModelDownloader.Context(
                 store,
                 environment.getNetwork(),
                 ModelServices.NODE_MODELS,
                 this::getControllerAddresses,
                 eventLoop,
-                worker,
-                environment.createRandom()));
+                environment.createWorker("gateway-models-download"),
+                environment.createRandom());
+        ModelDownloader downloader = new ModelDownloader(downloads);
+        filler = new CacheFiller(downloader, eventLoop, STALL_TIMEOUT);
+        files = new AssignedFiles(downloads, downloader, filler::retainFetches);
     }
 
     void start() {
@@ -67,30 +69,21 @@ final class ModelCache implements ModelServer.Policy {
     void applyView(FleetView next) {
         eventLoop.execute(() -> {
             view = next;
-            Map<String, Long> sizes = new TreeMap<>();
-            Map<String, String> owners = new HashMap<>();
-            next.getClusterView().assignments().getStatesList().stream()
-                    .flatMap(ModelCache::listModels)
-                    .forEach(model -> Releases.getFileSizes(model).forEach((digest, sizeBytes) -> {
-                        sizes.put(digest, sizeBytes);
-                        owners.putIfAbsent(digest, model.getDigest());
-                    }));
-            modelDigestsByFile = owners;
-            if (!sizes.equals(modelSizes)) {
-                retainModels(sizes);
-            }
+            files.setAssignments(next.getClusterView().assignments());
         });
     }
 
     @Override
     public boolean isAuthorized(String robotName, String digest) {
-        return view.findRobot(robotName).isPresent() && modelSizes.containsKey(digest);
+        return view.findRobot(robotName).isPresent() && files.findFile(digest).isPresent();
     }
 
     @Override
     public void describeCluster(String robotName, ModelChunkRequest request, ModelChunk.Builder response) {
         view.findRobot(robotName).filter(robot -> request.hasAddressListId()).ifPresent(robot -> {
-            response.setModelDigest(modelDigestsByFile.getOrDefault(request.getDigest(), ""));
+            response.setModelDigest(files.findFile(request.getDigest())
+                    .map(AssignedFiles.File::modelDigest)
+                    .orElse(""));
             ClusterAddresses addresses = view.getAddresses().getList(robot.siteId());
             if (addresses.getListId() != request.getAddressListId()) {
                 response.setAddresses(addresses);
@@ -109,38 +102,38 @@ final class ModelCache implements ModelServer.Policy {
     }
 
     @Override
-    public void onMiss(String digest) {
-        // A rollback can remove the model between the authorization and the failed read.
-        Long sizeBytes = modelSizes.get(digest);
-        if (sizeBytes != null) {
-            downloader.startDownload(digest, sizeBytes, () -> LOG.info("Cached model {}", digest));
-        }
+    public boolean defersBackground(String robotName) {
+        return findActivity(robotName)
+                .filter(activity -> activity.isActive(eventLoop.getTimeMillis()))
+                .isPresent();
     }
 
-    private void retainModels(Map<String, Long> sizes) {
-        modelSizes.keySet().stream()
-                .filter(digest -> !sizes.containsKey(digest))
-                .forEach(downloader::cancelDownload);
-        modelSizes = sizes;
-        worker.execute(() -> {
-            try {
-                store.retainModels(sizes.keySet());
-            } catch (IOException e) {
-                LOG.warn("Cannot delete unused models from the cache: {}", e.toString());
-            }
-        });
+    @Override
+    public void onChunkSent(String robotName, ModelChunkRequest request, int byteCount) {
+        findActivity(robotName).ifPresent(activity -> activity.recordChunk(request, eventLoop.getTimeMillis()));
+    }
+
+    @Override
+    public void onMiss(ModelChunkRequest request) {
+        // A rollback can remove the model between the authorization and the failed read.
+        files.findFile(request.getDigest())
+                .ifPresent(file -> filler.fetchFile(
+                        new FileRequest(request.getDigest(), file.sizeBytes()), request.getBackground()));
+    }
+
+    @Override
+    public Optional<ModelServer.PendingFile> findPendingFile(String digest) {
+        return filler.findPendingFile(digest);
+    }
+
+    private Optional<ForegroundActivity> findActivity(String robotName) {
+        return view.findRobot(robotName)
+                .map(robot -> activitiesBySite.computeIfAbsent(robot.siteId(), siteId -> new ForegroundActivity()));
     }
 
     private List<NodeAddress> getControllerAddresses() {
         return context.directory().getNodeNames(Topology.Node::getController).stream()
                 .flatMap(name -> context.directory().findAddress(name).stream())
                 .toList();
-    }
-
-    private static Stream<ModelManifest> listModels(DesiredState state) {
-        return Stream.concat(
-                        Stream.of(state.getKnownGood(), state.getCandidate(), state.getPrefetch()),
-                        state.getFallbacksList().stream())
-                .filter(model -> !model.getDigest().isEmpty());
     }
 }

@@ -38,7 +38,9 @@ class ModelCacheTest {
                 new NodeDirectory(GatewayFixture.TOPOLOGY),
                 GatewayFixture.NODE_CREDENTIALS));
 
-        cache.onMiss(GatewayFixture.CANDIDATE);
+        cache.onMiss(ModelChunkRequest.newBuilder()
+                .setDigest(GatewayFixture.CANDIDATE)
+                .build());
         simulation.runFor(Duration.ofSeconds(10));
 
         assertThat(requests).isEmpty();

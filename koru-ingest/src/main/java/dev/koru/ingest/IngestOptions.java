@@ -16,7 +16,7 @@ import java.util.Optional;
 public record IngestOptions(
         int segmentBytes, long reservedDiskBytes, LogOptions logOptions, Optional<BlockingWorker.Task<Disk>> archive) {
     public static final IngestOptions DEFAULT =
-            new IngestOptions(15 << 20, 1L << 30, LogOptions.HIGH_THROUGHPUT, Optional.empty());
+            new IngestOptions(15 << 20, Disk.REPORT_RESERVE_BYTES, LogOptions.HIGH_THROUGHPUT, Optional.empty());
 
     public IngestOptions {
         HealthReport.checkRange("segmentBytes", segmentBytes, 128 << 20);

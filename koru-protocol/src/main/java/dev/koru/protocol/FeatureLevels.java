@@ -35,6 +35,11 @@ public final class FeatureLevels {
         return featureLevel >= SEVENTH;
     }
 
+    /** Returns whether an upload can be withdrawn, and a release can have a listing file. */
+    public static boolean supportsResumableUploads(ClusterSettings settings) {
+        return getCommittedLevel(settings) >= SEVENTH;
+    }
+
     /** Returns whether nodes have regions, by which replicas are placed. */
     public static boolean supportsRegions(ClusterSettings settings) {
         return getCommittedLevel(settings) >= SEVENTH;

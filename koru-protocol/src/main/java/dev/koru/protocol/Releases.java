@@ -4,10 +4,14 @@ import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.ReleaseFile;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -16,8 +20,14 @@ import java.util.stream.Collectors;
  * release has one verdict and one recall.
  */
 public final class Releases {
+    public static final int MAX_FILE_COUNT = 20_000;
+
+    /** No path of a release starts with this, so that the agent can keep its own files in the release's directory. */
+    public static final String RESERVED_PATH_PREFIX = ".koru-release";
+
+    private static final int MAX_INLINE_LISTING_BYTES = 8192;
     private static final String HEADER = "koru-release 1\n";
-    private static final Pattern FILE_LINE = Pattern.compile("([0-9a-f]{64})\t([0-9]{1,12})\t([^\t\n]*)\t([^\n]+)\n");
+    private static final Pattern FILE_LINE = Pattern.compile("([0-9a-f]{64})\t([0-9]{1,12})\t([^\t\n]*)\t([^\n]+)");
 
     private Releases() {}
 
@@ -35,18 +45,57 @@ public final class Releases {
 
     /** Returns the files of {@code listing}, or empty if it is malformed or has no files. */
     public static List<ReleaseFile> parseListing(byte[] listing) {
-        List<ReleaseFile> files = FILE_LINE
-                .matcher(new String(listing, StandardCharsets.UTF_8))
-                .results()
-                .map(line -> ReleaseFile.newBuilder()
-                        .setDigest(line.group(1))
-                        .setSizeBytes(Long.parseLong(line.group(2)))
-                        .setHardwareRevision(line.group(3))
-                        .setPath(line.group(4))
-                        .build())
-                .filter(Releases::isWellFormed)
+        List<ReleaseFile> files = new String(listing, StandardCharsets.UTF_8)
+                .lines()
+                .flatMap(line -> parseLine(line).stream())
                 .toList();
         return Arrays.equals(formatListing(files), listing) ? files : List.of();
+    }
+
+    /** Returns the file of a listing's {@code line}, which has no line feed, or empty if it describes none. */
+    public static Optional<ReleaseFile> parseLine(String line) {
+        return Optional.of(FILE_LINE.matcher(line))
+                .filter(Matcher::matches)
+                .map(fields -> ReleaseFile.newBuilder()
+                        .setDigest(fields.group(1))
+                        .setSizeBytes(Long.parseLong(fields.group(2)))
+                        .setHardwareRevision(fields.group(3))
+                        .setPath(fields.group(4))
+                        .build())
+                .filter(Releases::isWellFormed);
+    }
+
+    /** Returns whether a release has to be described by its listing file, which agents of feature level 6 cannot download. */
+    public static boolean needsListingFile(List<ReleaseFile> files) {
+        return formatListing(files).length > MAX_INLINE_LISTING_BYTES
+                || files.stream().anyMatch(file -> file.getSizeBytes() == 0);
+    }
+
+    /** Returns whether the entries of {@code model} summarize a listing that is downloaded like a file. */
+    public static boolean hasListingFile(ModelManifest model) {
+        return model.getListingSizeBytes() > 0;
+    }
+
+    /** Returns {@code model} as the release of {@code files}. */
+    public static ModelManifest describeRelease(ModelManifest model, List<ReleaseFile> files) {
+        ModelManifest.Builder release = model.toBuilder().setSizeBytes(sumSizes(files));
+        if (!needsListingFile(files)) {
+            return release.addAllFiles(files).build();
+        }
+        files.stream()
+                .sorted(Comparator.comparing(ReleaseFile::getPath))
+                .collect(Collectors.groupingBy(ReleaseFile::getHardwareRevision, TreeMap::new, Collectors.toList()))
+                .forEach((revision, revisionFiles) -> release.addFilesBuilder()
+                        .setHardwareRevision(revision)
+                        .setDigest(computeDigest(revisionFiles))
+                        .setSizeBytes(sumSizes(revisionFiles)));
+        return release.setListingSizeBytes(formatListing(files).length)
+                .setListedFileCount(files.size())
+                .build();
+    }
+
+    public static long sumSizes(List<ReleaseFile> files) {
+        return files.stream().mapToLong(ReleaseFile::getSizeBytes).sum();
     }
 
     public static String computeDigest(List<ReleaseFile> files) {
@@ -62,9 +111,10 @@ public final class Releases {
         return revisions.isEmpty() || revisions.contains(hardwareRevision);
     }
 
-    /** Returns whether {@code model} is a single file, or has well-formed files that match its digest. */
+    /** Returns whether {@code model} is a single file, has a listing file, or has well-formed files that match its digest. */
     public static boolean hasValidListing(ModelManifest model) {
         return model.getFilesCount() == 0
+                || hasListingFile(model)
                 || (model.getFilesList().stream().allMatch(Releases::isWellFormed)
                         && computeDigest(model.getFilesList()).equals(model.getDigest()));
     }
@@ -83,12 +133,15 @@ public final class Releases {
                 .toList();
     }
 
-    /** Returns the sizes in bytes of the files that servers store for {@code model}, by digest. */
+    /** Returns the sizes in bytes, by digest, of the files that {@code model} names itself. A listing file names the others. */
     public static Map<String, Long> getFileSizes(ModelManifest model) {
+        if (hasListingFile(model)) {
+            return Map.of(model.getDigest(), (long) model.getListingSizeBytes());
+        }
         if (model.getFilesCount() == 0) {
             return Map.of(model.getDigest(), model.getSizeBytes());
         }
-        Map<String, Long> sizes = new TreeMap<>();
+        Map<String, Long> sizes = new LinkedHashMap<>();
         model.getFilesList().forEach(file -> sizes.put(file.getDigest(), file.getSizeBytes()));
         return sizes;
     }

@@ -10,6 +10,9 @@ import java.util.Optional;
  * content is durable after {@link DiskFile#sync}.
  */
 public interface Disk {
+    /** A node stores no raw reports below this much free space, which is left to summaries and decisions. */
+    long REPORT_RESERVE_BYTES = 1L << 30;
+
     /** Opens a subdirectory, and creates it durably if it is absent. */
     Disk openDirectory(String name) throws IOException;
 

@@ -3,10 +3,19 @@ package dev.koru.tools;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.koru.protocol.ModelDigests;
+import dev.koru.runtime.LocalDisk;
+import dev.koru.server.backup.ClusterBackup;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Aims releases through the command line against server processes. Each test has its own site. */
 class ReleaseCommandsIT {
@@ -67,6 +76,62 @@ class ReleaseCommandsIT {
         cluster.runCommand("model delete multi", 0);
         assertThat(cluster.runCommand("rollout start ./multi.yaml", 4).errors()).contains("was deleted");
         assertThat(cluster.runCommand("model delete base", 4).errors()).contains("known-good model or fallback");
+    }
+
+    @Test
+    void releaseHasItsHiddenAndEmptyFilesAndNamesWhatItOmits() throws IOException {
+        for (String name : List.of(".metadata", "array/.zarray", ".hidden/part", ".git/HEAD", "notes.tmp", "weights")) {
+            writeFile("checkpoint/" + name, name);
+        }
+        Files.createDirectory(cluster.resolvePath("checkpoint/empty"));
+
+        var result = cluster.runCommand("model register ./checkpoint --name checkpoint --json --exclude *.tmp", 0);
+
+        assertThat(result.parseJson().findValuesAsText("path"))
+                .containsExactly(".hidden/part", ".metadata", "array/.zarray", "weights");
+        assertThat(result.errors())
+                .contains(".git (excluded)", "notes.tmp (excluded)", "empty (empty directory)", ".metadata");
+
+        for (int index = 0; index < 200; index++) {
+            writeFile("checkpoint/package-" + index + "/__init__.py", "");
+        }
+        result = cluster.runCommand("model register ./checkpoint --name packages --json", 0);
+        assertThat(result.parseJson().path("file_count").asInt()).isEqualTo(205);
+        assertThat(result.errors()).contains("Uploading 9 bytes", "Upgrade them");
+        cluster.runCommand("cluster backup ./packages.zip", 0);
+        ClusterBackup.open(
+                        cluster.resolvePath("packages.zip"),
+                        cluster.runCommand("cluster status --json", 0)
+                                .parseJson()
+                                .path("cluster_id")
+                                .asText())
+                .copyModels(LocalDisk.open(cluster.resolvePath("restored")));
+        assertThat(cluster.resolvePath("restored/registry").resolve(ModelDigests.computeDigest(new byte[0])))
+                .isEmptyFile();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"append", "truncate", "overwrite", "add"})
+    void releaseThatIsStillBeingWrittenIsRefused(String change) throws Exception {
+        Path directory = Files.createDirectories(cluster.resolvePath("changing-" + change));
+        Path file = Files.write(directory.resolve("weights"), new byte[20 << 20]);
+        CompletableFuture<String> errors = CompletableFuture.supplyAsync(
+                () -> cluster.runCommand("model register " + directory + " --name changing", 2)
+                        .errors());
+
+        try (RandomAccessFile writer = new RandomAccessFile(file.toFile(), "rw")) {
+            for (int step = 1; !errors.isDone(); step++) {
+                switch (change) {
+                    case "append" -> writer.setLength(writer.length() + 1);
+                    case "truncate" -> writer.setLength(writer.length() - 1);
+                    case "overwrite" -> writer.write(step | 1);
+                    default -> Files.createFile(directory.resolve("shard-" + step));
+                }
+                Thread.sleep(2);
+            }
+        }
+
+        assertThat(errors.get()).contains(directory.toString(), "changed while it was read");
     }
 
     @Test

@@ -5,8 +5,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * A checksum for each block of a growing file. The blocks of a large file grow from one segment to one chunk, because an
- * agent's heap has no room for 4 MiB per model. A block's checksum is a weighted sum of its segments' CRC-32C, so two merge by
+ * A checksum for each block of a growing file. The blocks of a large file grow from one segment to one chunk, because a
+ * site cache's heap has no room for 4 MiB per model. A block's checksum is a weighted sum of its segments' CRC-32C, so two merge by
  * addition.
  */
 final class BlockChecksums {
@@ -18,6 +18,10 @@ final class BlockChecksums {
 
     int getBlockBytes() {
         return blockBytes;
+    }
+
+    long getMemoryBytes() {
+        return (long) Integer.BYTES * checksums.length;
     }
 
     /** Adds the next bytes of the file, at most one chunk. {@code offset} is a multiple of the chunk size. */

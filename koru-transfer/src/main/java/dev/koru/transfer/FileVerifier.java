@@ -8,23 +8,37 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.util.Collection;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Checks files against their SHA-256 digests. It remembers a CRC-32C for each block of an intact file, so that later
+ * Checks files against their SHA-256 digests. It can remember a CRC-32C for each block of an intact file, so that later
  * checks are much faster and can cover a part of it. Methods block and are thread-safe.
  */
-public final class FileVerifier {
-    record IntactContent(long sizeBytes, BlockChecksums blockChecksums) {}
+final class FileVerifier {
+    /** A file whose checksums have been displaced is hashed again at its next read. */
+    private static final long MAX_MEMORY_BYTES = 48L << 20;
+
+    private static final int ENTRY_BYTES = 250;
+
+    record IntactContent(long sizeBytes, BlockChecksums blockChecksums) {
+        long getMemoryBytes() {
+            return ENTRY_BYTES + blockChecksums.getMemoryBytes();
+        }
+    }
 
     /** The hash state of a growing file, so that little work is left when it is complete. One thread uses it at a time. */
     static final class Scan {
         private final MessageDigest hasher = ModelDigests.createHasher();
         private final BlockChecksums blockChecksums = new BlockChecksums();
+        private final boolean computesChecksums;
         private long offset;
+
+        private Scan(boolean computesChecksums) {
+            this.computesChecksums = computesChecksums;
+        }
 
         void hashCompleteChunks(DiskFile file) throws IOException {
             hashUntil(file, file.getSize() / ModelStore.CHUNK_BYTES * ModelStore.CHUNK_BYTES);
@@ -40,17 +54,32 @@ public final class FileVerifier {
                     throw new EOFException("the file ends before offset " + endOffset);
                 }
                 hasher.update(blocks);
-                blockChecksums.addBytes(offset, blocks);
+                if (computesChecksums) {
+                    blockChecksums.addBytes(offset, blocks);
+                }
                 offset += blocks.length;
             }
         }
     }
 
-    private final Map<String, IntactContent> contentsByDigest = new ConcurrentHashMap<>();
+    /** The least recently used file first. */
+    private final Map<String, IntactContent> contentsByDigest = new LinkedHashMap<>(16, 0.75f, true);
+
+    private final boolean remembersChecksums;
+    private long memoryBytes;
+
+    /** The checksums of a large release exceed an agent's heap. {@link #readVerifiedBytes} needs them. */
+    FileVerifier(boolean remembersChecksums) {
+        this.remembersChecksums = remembersChecksums;
+    }
+
+    Scan createScan() {
+        return new Scan(remembersChecksums);
+    }
 
     /** Throws {@link DigestMismatchException} unless the whole content of {@code file} has {@code digest}. */
-    public void verifyFile(DiskFile file, String digest) throws IOException {
-        if (!contentsByDigest.containsKey(digest)) {
+    void verifyFile(DiskFile file, String digest) throws IOException {
+        if (findContent(digest) == null) {
             hashFile(file, digest);
             return;
         }
@@ -67,18 +96,33 @@ public final class FileVerifier {
             throw new DigestMismatchException(digest, "digest " + actualDigest);
         }
         IntactContent content = new IntactContent(scan.offset, scan.blockChecksums);
-        contentsByDigest.put(digest, content);
+        if (remembersChecksums) {
+            rememberContent(digest, content);
+        }
         return content;
     }
 
-    /** Frees the checksums of all other files. */
-    public void retainChecksums(Collection<String> digests) {
-        contentsByDigest.keySet().retainAll(digests);
+    synchronized void forgetChecksums(String digest) {
+        IntactContent content = contentsByDigest.remove(digest);
+        memoryBytes -= content == null ? 0 : content.getMemoryBytes();
+    }
+
+    private synchronized @Nullable IntactContent findContent(String digest) {
+        return contentsByDigest.get(digest);
+    }
+
+    private synchronized void rememberContent(String digest, IntactContent content) {
+        forgetChecksums(digest);
+        contentsByDigest.put(digest, content);
+        memoryBytes += content.getMemoryBytes();
+        while (memoryBytes > MAX_MEMORY_BYTES) {
+            forgetChecksums(contentsByDigest.keySet().iterator().next());
+        }
     }
 
     /** Returns up to {@code maxBytes} bytes, or throws {@link DigestMismatchException} if they are damaged. */
     ByteString readVerifiedBytes(DiskFile file, String digest, long offset, int maxBytes) throws IOException {
-        IntactContent content = contentsByDigest.get(digest);
+        IntactContent content = findContent(digest);
         if (content == null) {
             content = hashFile(file, digest);
         }
@@ -97,7 +141,7 @@ public final class FileVerifier {
     }
 
     private IntactContent hashFile(DiskFile file, String digest) throws IOException {
-        return authenticateFile(file, digest, new Scan());
+        return authenticateFile(file, digest, createScan());
     }
 
     private static byte[] readBytes(DiskFile file, long offset, int maxBytes) throws IOException {

@@ -1,5 +1,6 @@
 package dev.koru.transfer;
 
+import com.google.protobuf.ByteString;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.ModelChunk;
 import dev.koru.protocol.wire.ModelChunkRequest;
@@ -16,8 +17,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -34,13 +37,19 @@ public final class ModelServer {
     private static final Logger LOG = LoggerFactory.getLogger(ModelServer.class);
     private static final int MAX_ACTIVE_REQUESTS = 64;
     private static final int MAX_CONNECTIONS = 2000;
-    /** A site cache downloads this many models at a time. */
+    /** A site cache of feature level 6 downloads this many models at a time. */
     private static final int MAX_CONNECTIONS_PER_ROBOT = 8;
 
     private static final int OVERLOAD_RETRY_MILLIS = 10_000;
-    private static final int MAX_REQUESTS_PER_CONNECTION = 32;
+    private static final int MAX_REQUESTS_PER_CONNECTION = 64;
     private static final int THROTTLE_MILLIS = 100;
     private static final int RETRY_MILLIS = 500;
+    private static final int BACKGROUND_RETRY_MILLIS = 2000;
+    private static final int MIN_POLL_MILLIS = 5;
+
+    /** A request for bytes that are about to arrive is answered within this time. */
+    private static final int MAX_HOLD_MILLIS = 5000;
+
     private static final Duration SEND_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
 
@@ -58,7 +67,7 @@ public final class ModelServer {
         /** Adds what a site cache needs to the answer to its question about a reader. */
         default void describeCluster(String peerName, ModelChunkRequest request, ModelChunk.Builder response) {}
 
-        /** Returns how long a connection may keep reading a model after a positive decision. */
+        /** Returns how long a connection may keep reading after a positive decision. */
         default long getAuthorizationMillis() {
             return 0;
         }
@@ -68,19 +77,38 @@ public final class ModelServer {
             return true;
         }
 
-        /** Runs for each authorized request for an absent or unreadable model. A cache starts its download here. */
-        default void onMiss(String digest) {}
-
-        /** Returns true to make clients wait for an absent model instead of trying another server. */
-        default boolean isFetching(String digest) {
+        /** Returns true to make a background request wait for the other downloads that share the peer's link. */
+        default boolean defersBackground(String peerName) {
             return false;
         }
 
-        /** Returns the size of a model that is being fetched, to pass its chunks on as they arrive. */
-        default OptionalLong findFetchSize(String digest) {
-            return OptionalLong.empty();
+        /** Runs for each chunk that is sent. */
+        default void onChunkSent(String peerName, ModelChunkRequest request, int byteCount) {}
+
+        /**
+         * Runs repeatedly while an authorized connection requests an absent or unreadable file, also for its later requests,
+         * which are not authorized yet. A cache starts its download here.
+         */
+        default void onMiss(ModelChunkRequest request) {}
+
+        /** Returns empty to send the clients of an absent file to another server. */
+        default Optional<PendingFile> findPendingFile(String digest) {
+            return Optional.empty();
+        }
+
+        /** Answers {@code probe_log_index}, now or in a later task. Empty means {@code unavailable}. */
+        default void countMissingBytes(String modelDigest, long logIndex, Consumer<OptionalLong> onResult) {
+            onResult.accept(OptionalLong.empty());
         }
     }
+
+    /**
+     * A file that the server is obtaining.
+     *
+     * @param sizeBytes present if its chunks can be passed on as they arrive
+     * @param arriving true if more of it is expected within a second or so, and false if it waits behind other files
+     */
+    public record PendingFile(OptionalLong sizeBytes, boolean arriving) {}
 
     private record QueuedRequest(ModelChunkRequest request, long arrivalMillis) {}
 
@@ -149,8 +177,7 @@ public final class ModelServer {
         private ModelChunkRequest request = ModelChunkRequest.getDefaultInstance();
         private final Queue<QueuedRequest> queuedRequests = new ArrayDeque<>();
         private long arrivalMillis;
-        private String authorizedDigest = "";
-        private long authorizationExpiryMillis;
+        private long authorizationExpiryMillis = Long.MIN_VALUE;
         private boolean answering;
         private boolean sending;
 
@@ -184,13 +211,19 @@ public final class ModelServer {
             closeTimer.setDelay(IDLE_TIMEOUT.toMillis());
             if (!admitted) {
                 answerRequest(createResponse().setRetryAfterMillis(OVERLOAD_RETRY_MILLIS));
-            } else if (request.getDigest().equals(authorizedDigest)
-                    && eventLoop.getTimeMillis() < authorizationExpiryMillis) {
+            } else if (request.hasProbeLogIndex()) {
+                policy.countMissingBytes(request.getDigest(), request.getProbeLogIndex(), missingBytes -> {
+                    ModelChunk.Builder response = createResponse().setUnavailable(missingBytes.isEmpty());
+                    missingBytes.ifPresent(response::setMissingBytes);
+                    answerRequest(response);
+                });
+            } else if (eventLoop.getTimeMillis() < authorizationExpiryMillis) {
                 onAuthorization(true);
             } else {
                 policy.authorizeRead(connection.getPeerName(), request.getDigest(), authorized -> {
-                    authorizedDigest = authorized ? request.getDigest() : "";
-                    authorizationExpiryMillis = eventLoop.getTimeMillis() + policy.getAuthorizationMillis();
+                    if (authorized) {
+                        authorizationExpiryMillis = eventLoop.getTimeMillis() + policy.getAuthorizationMillis();
+                    }
                     onAuthorization(authorized);
                 });
             }
@@ -199,10 +232,12 @@ public final class ModelServer {
         private void onAuthorization(boolean authorized) {
             if (!authorized) {
                 refuseOrPermitRead(false);
-            } else if (request.getReaderName().isEmpty() && !request.hasAddressListId()) {
-                enqueueSession();
-            } else {
+            } else if (!request.getReaderName().isEmpty() || request.hasAddressListId()) {
                 policy.authorizeRead(request.getReaderName(), request.getDigest(), this::refuseOrPermitRead);
+            } else if (request.getBackground() && policy.defersBackground(connection.getPeerName())) {
+                answerRequest(createQueuedResponse(BACKGROUND_RETRY_MILLIS));
+            } else {
+                enqueueSession();
             }
         }
 
@@ -227,66 +262,109 @@ public final class ModelServer {
         }
 
         void serveRequest() {
-            String digest = request.getDigest();
-            BlockingCall.submit(worker, eventLoop, () -> store.findSize(digest), this::serveChunk, this::onReadFailure);
-        }
-
-        private void serveChunk(OptionalLong sizeBytes) {
-            String digest = request.getDigest();
-            long offset = request.getOffset();
-            int maxBytes = request.getMaxBytes() == 0 ? ModelStore.CHUNK_BYTES : request.getMaxBytes();
-            OptionalLong fetchSize = policy.findFetchSize(digest);
-            if (sizeBytes.isEmpty() && fetchSize.isPresent() && request.getMaxBytes() > 0) {
-                servePartialChunk(digest, offset, fetchSize.getAsLong());
-            } else if (sizeBytes.isEmpty()) {
-                policy.onMiss(digest);
-                sendResponse(
-                        policy.isFetching(digest)
-                                ? createResponse().setRetryAfterMillis(RETRY_MILLIS)
-                                : createResponse().setUnavailable(true));
-            } else if (policy.tryAcquireBandwidth(
-                    connection.getPeerName(), ModelStore.getChunkSize(sizeBytes.getAsLong(), offset, maxBytes))) {
-                BlockingCall.submit(
-                        worker,
-                        eventLoop,
-                        () -> store.readChunk(digest, offset, maxBytes),
-                        data -> sendResponse(createResponse()
-                                .setSizeBytes(sizeBytes.getAsLong())
-                                .setData(data)),
-                        this::onReadFailure);
-            } else if (request.getMaxBytes() == 0) {
-                sendResponse(createResponse().setRetryAfterMillis(RETRY_MILLIS));
-            } else {
-                postponeRequest();
-            }
-        }
-
-        private void servePartialChunk(String digest, long offset, long sizeBytes) {
-            int byteCount = ModelStore.getChunkSize(sizeBytes, offset, request.getMaxBytes());
+            ModelChunkRequest current = request;
+            BlockingCall<OptionalLong> lookup = () -> {
+                OptionalLong sizeBytes = store.findSize(current.getDigest());
+                if (sizeBytes.isPresent() && current.getOffset() >= sizeBytes.getAsLong()) {
+                    // The client counts this answer as a durable copy.
+                    store.syncNames();
+                }
+                return sizeBytes;
+            };
             BlockingCall.submit(
                     worker,
                     eventLoop,
-                    () -> store.readDownload(digest, offset, byteCount),
+                    lookup,
+                    sizeBytes -> sizeBytes.ifPresentOrElse(this::serveStoredChunk, this::serveMiss),
+                    this::onReadFailure);
+        }
+
+        private void serveStoredChunk(long sizeBytes) {
+            ModelChunkRequest current = request;
+            int maxBytes = current.getMaxBytes() == 0 ? ModelStore.CHUNK_BYTES : current.getMaxBytes();
+            if (policy.tryAcquireBandwidth(
+                    connection.getPeerName(), ModelStore.getChunkSize(sizeBytes, current.getOffset(), maxBytes))) {
+                BlockingCall.submit(
+                        worker,
+                        eventLoop,
+                        () -> store.readChunk(current.getDigest(), current.getOffset(), maxBytes),
+                        data -> sendChunk(sizeBytes, data),
+                        this::onReadFailure);
+            } else if (current.getMaxBytes() == 0) {
+                sendResponse(createResponse().setRetryAfterMillis(RETRY_MILLIS));
+            } else {
+                postponeRequest(THROTTLE_MILLIS);
+            }
+        }
+
+        /** Reports the absent files of the later requests too, so that a cache fetches them within the same round trip. */
+        private void serveMiss() {
+            ModelChunkRequest current = request;
+            policy.onMiss(current);
+            Optional<PendingFile> pending = policy.findPendingFile(current.getDigest());
+            if (pending.isEmpty()) {
+                sendResponse(createResponse().setUnavailable(true));
+                return;
+            }
+            Map<String, ModelChunkRequest> laterRequests = new LinkedHashMap<>();
+            queuedRequests.stream()
+                    .map(QueuedRequest::request)
+                    .filter(later -> policy.findPendingFile(later.getDigest()).isEmpty())
+                    .forEach(later -> laterRequests.putIfAbsent(later.getDigest(), later));
+            long sizeBytes = pending.get().sizeBytes().orElse(0);
+            int byteCount = ModelStore.getChunkSize(sizeBytes, current.getOffset(), current.getMaxBytes());
+            BlockingCall<ByteString> read = () -> {
+                for (String digest : List.copyOf(laterRequests.keySet())) {
+                    if (store.contains(digest)) {
+                        laterRequests.remove(digest);
+                    }
+                }
+                return store.readDownload(current.getDigest(), current.getOffset(), byteCount);
+            };
+            BlockingCall.submit(
+                    worker,
+                    eventLoop,
+                    read,
                     data -> {
-                        if (data.isEmpty()) {
-                            postponeRequest();
-                        } else {
-                            sendResponse(
-                                    createResponse().setSizeBytes(sizeBytes).setData(data));
-                        }
+                        laterRequests.values().forEach(policy::onMiss);
+                        servePartialChunk(pending.get(), data);
                     },
                     this::onReadFailure);
         }
 
-        private void postponeRequest() {
-            eventLoop.schedule(Duration.ofMillis(THROTTLE_MILLIS), this::enqueueSession);
+        private void servePartialChunk(PendingFile file, ByteString data) {
+            long waitMillis = eventLoop.getTimeMillis() - arrivalMillis;
+            if (!data.isEmpty()) {
+                if (policy.tryAcquireBandwidth(connection.getPeerName(), data.size())) {
+                    sendChunk(file.sizeBytes().orElseThrow(), data);
+                } else {
+                    postponeRequest(THROTTLE_MILLIS);
+                }
+            } else if (file.arriving() && request.getMaxBytes() > 0 && waitMillis < MAX_HOLD_MILLIS) {
+                postponeRequest(Math.min(THROTTLE_MILLIS, Math.max(MIN_POLL_MILLIS, waitMillis / 8)));
+            } else {
+                sendResponse(createQueuedResponse(RETRY_MILLIS));
+            }
+        }
+
+        private void sendChunk(long sizeBytes, ByteString data) {
+            policy.onChunkSent(connection.getPeerName(), request, data.size());
+            sendResponse(createResponse().setSizeBytes(sizeBytes).setData(data));
+        }
+
+        private void postponeRequest(long delayMillis) {
+            eventLoop.schedule(Duration.ofMillis(delayMillis), this::enqueueSession);
             finishActiveRequest();
         }
 
         private void onReadFailure(IOException cause) {
-            LOG.warn("Cannot read model {}: {}", request.getDigest(), cause.toString());
-            policy.onMiss(request.getDigest());
+            LOG.warn("Cannot read model file {}: {}", request.getDigest(), cause.toString());
+            policy.onMiss(request);
             sendResponse(createResponse().setUnavailable(true));
+        }
+
+        private ModelChunk.Builder createQueuedResponse(int retryMillis) {
+            return createResponse().setRetryAfterMillis(retryMillis).setQueued(true);
         }
 
         private ModelChunk.Builder createResponse() {

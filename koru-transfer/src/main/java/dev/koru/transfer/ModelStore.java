@@ -8,13 +8,17 @@ import dev.koru.runtime.DiskFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +35,7 @@ public final class ModelStore {
     /** Downloads leave this much space for the state that shares the disk. */
     private static final long RESERVED_BYTES = 32L << 20;
 
+    private static final int LOCK_COUNT = 64;
     private static final Logger LOG = LoggerFactory.getLogger(ModelStore.class);
     private static final String DOWNLOAD_SUFFIX = ".download";
     private static final String IMPORT_SUFFIX = ".import";
@@ -40,17 +45,30 @@ public final class ModelStore {
     }
 
     private final Disk disk;
-    private final Map<String, Object> verificationLocks = new ConcurrentHashMap<>();
-    private final FileVerifier verifier = new FileVerifier();
-    private final Map<String, FileVerifier.Scan> scansByName = new ConcurrentHashMap<>();
-    private final AtomicLong importCount = new AtomicLong();
+    /** Serialize the operations on one digest. Their number is fixed, because a release has thousands of files. */
+    private final Object[] locks =
+            Stream.generate(Object::new).limit(LOCK_COUNT).toArray();
 
-    private ModelStore(Disk disk) {
+    private final FileVerifier verifier;
+    private final Map<String, FileVerifier.Scan> scansByName = new ConcurrentHashMap<>();
+    /** The stored files that a download replaces. */
+    private final Set<String> unreadableDigests = ConcurrentHashMap.newKeySet();
+
+    private final AtomicLong importCount = new AtomicLong();
+    private boolean hasUnsyncedNames;
+
+    private ModelStore(Disk disk, FileVerifier verifier) {
         this.disk = disk;
+        this.verifier = verifier;
     }
 
     /** Opens the store and deletes interrupted imports. A directory has one store at a time. */
     public static ModelStore open(Disk disk) throws IOException {
+        recoverDirectory(disk);
+        return new ModelStore(disk, new FileVerifier(true));
+    }
+
+    private static void recoverDirectory(Disk disk) throws IOException {
         for (String name : disk.listNames()) {
             if (name.endsWith(IMPORT_SUFFIX)) {
                 disk.delete(name);
@@ -58,21 +76,30 @@ public final class ModelStore {
         }
         // The previous process may have died between a rename and its sync.
         disk.sync();
-        return new ModelStore(disk);
     }
 
-    /** Like {@link #open}, for a robot, which needs its models also from a disk that fails. */
+    /** Like {@link #open}, for a robot, which needs its models also from a disk that fails, and serves none. */
     public static ModelStore openDespiteErrors(Disk disk) {
         try {
-            return open(disk);
+            recoverDirectory(disk);
         } catch (IOException e) {
             LOG.error("Cannot write to the model directory: {}", e.toString());
-            return new ModelStore(disk);
         }
+        return openLazily(disk);
+    }
+
+    /** Opens a robot's store without accessing its directory, which need not exist yet. */
+    public static ModelStore openLazily(Disk disk) {
+        return new ModelStore(disk, new FileVerifier(false));
     }
 
     public boolean contains(String digest) throws IOException {
         return disk.exists(checkDigest(digest));
+    }
+
+    /** Returns whether the file is stored, and its last verification has not failed. */
+    public boolean containsReadable(String digest) throws IOException {
+        return contains(digest) && !unreadableDigests.contains(digest);
     }
 
     /** Returns the size of a model, or empty if it is absent. */
@@ -100,6 +127,11 @@ public final class ModelStore {
         return readChunk(digest, offset, CHUNK_BYTES);
     }
 
+    /** Opens a stored file without verifying it. */
+    public InputStream openStream(String digest) throws IOException {
+        return new DiskFileStream(openModel(digest));
+    }
+
     /**
      * Stores the content of {@code input} durably and returns its size.
      *
@@ -116,6 +148,7 @@ public final class ModelStore {
                 sizeBytes += chunk.length;
             }
             commitFile(name, digest);
+            syncNames();
             return sizeBytes;
         } finally {
             disk.delete(name);
@@ -128,7 +161,7 @@ public final class ModelStore {
      */
     public boolean verifyModel(String digest) throws IOException {
         // A second check of a damaged file could otherwise delete the replacement that the first one caused.
-        synchronized (verificationLocks.computeIfAbsent(checkDigest(digest), key -> new Object())) {
+        synchronized (getLock(digest)) {
             return verifyLockedModel(digest);
         }
     }
@@ -141,51 +174,127 @@ public final class ModelStore {
             try (DiskFile file = openModel(digest)) {
                 verifier.verifyFile(file, digest);
             }
+            unreadableDigests.remove(digest);
             return true;
         } catch (DigestMismatchException e) {
             deleteDamagedModel(digest, e);
             return false;
         } catch (IOException e) {
             LOG.warn("Cannot read model {}: {}", digest, e.toString());
+            unreadableDigests.add(digest);
             return false;
         }
     }
 
-    /** Deletes the model if it is present. */
+    /** Deletes the file and its partial download. */
     public void deleteModel(String digest) throws IOException {
-        if (contains(digest)) {
-            deleteFile(digest);
-        }
+        deleteFile(checkDigest(digest));
+        deleteFile(digest + DOWNLOAD_SUFFIX);
+        verifier.forgetChecksums(digest);
     }
 
-    /** Deletes every model and partial download whose digest is not in {@code digests}. */
-    public void retainModels(Collection<String> digests) throws IOException {
-        verifier.retainChecksums(digests);
-        verificationLocks.keySet().retainAll(digests);
+    /** Deletes every file and partial download whose digest {@code isUsed} rejects. Returns the digests of the remaining files. */
+    public Set<String> retainFiles(Predicate<String> isUsed) throws IOException {
+        Set<String> storedDigests = new HashSet<>();
         for (String name : disk.listNames()) {
             String digest = name.replace(DOWNLOAD_SUFFIX, "");
-            if (ModelDigests.isValid(digest) && !digests.contains(digest)) {
+            if (!ModelDigests.isValid(digest)) {
+                continue;
+            }
+            if (!isUsed.test(digest)) {
                 deleteFile(name);
+                verifier.forgetChecksums(digest);
+            } else if (name.equals(digest)) {
+                storedDigests.add(digest);
             }
         }
+        return storedDigests;
+    }
+
+    /** Returns the digests of the files and partial downloads. */
+    public List<String> listDigests() throws IOException {
+        return disk.listNames().stream()
+                .map(name -> name.replace(DOWNLOAD_SUFFIX, ""))
+                .filter(ModelDigests::isValid)
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the bytes that downloads may still write. */
+    public long getAvailableBytes() throws IOException {
+        return Math.max(0, disk.getFreeBytes() - RESERVED_BYTES);
     }
 
     /** Throws unless {@code byteCount} more bytes leave the reserve free. */
     public void checkFreeSpace(long byteCount) throws IOException {
-        long availableBytes = Math.max(0, disk.getFreeBytes() - RESERVED_BYTES);
+        long availableBytes = getAvailableBytes();
         if (byteCount > availableBytes) {
             throw new IOException(
                     "the download needs " + byteCount + " more bytes, and " + availableBytes + " are available");
         }
     }
 
-    /** Appends to the partial download of a model and returns its new size. */
-    long appendToDownload(String digest, ByteString data) throws IOException {
+    /** Returns the size of the partial download of a file, which is 0 if there is none. */
+    public long getDownloadSize(String digest) throws IOException {
+        Optional<DiskFile> download = openIfPresent(checkDigest(digest) + DOWNLOAD_SUFFIX);
+        if (download.isEmpty()) {
+            return 0;
+        }
+        try (DiskFile file = download.get()) {
+            return file.getSize();
+        }
+    }
+
+    /** Returns the bytes that a file of {@code sizeBytes} still lacks. That is at least 1 until it is stored. */
+    public long countMissingBytes(String digest, long sizeBytes) throws IOException {
+        return containsReadable(digest) ? 0 : Math.max(1, sizeBytes - getDownloadSize(digest));
+    }
+
+    public long countMissingBytes(Map<String, Long> sizesByDigest) throws IOException {
+        long missingBytes = 0;
+        for (Map.Entry<String, Long> file : sizesByDigest.entrySet()) {
+            missingBytes += countMissingBytes(file.getKey(), file.getValue());
+        }
+        return missingBytes;
+    }
+
+    /**
+     * Adds the bytes from {@code offset} of a file of {@code sizeBytes} to its partial download, and stores the file if they
+     * are its last ones. Bytes that the download has are skipped, so several sources can write one file. Its name is durable
+     * after {@link #syncNames}.
+     *
+     * @return false if the download ends before {@code offset}; nothing is written then
+     * @throws DigestMismatchException if the complete content does not have {@code digest}; the download is deleted
+     */
+    public boolean writeChunk(String digest, long sizeBytes, long offset, ByteString data) throws IOException {
         String name = checkDigest(digest) + DOWNLOAD_SUFFIX;
-        return updateOrDelete(name, file -> {
-            appendContent(file, data.asReadOnlyByteBuffer());
-            scansByName.computeIfAbsent(name, key -> new FileVerifier.Scan()).hashCompleteChunks(file);
-        });
+        synchronized (getLock(digest)) {
+            if (containsReadable(digest)) {
+                return true;
+            }
+            long downloadBytes = getDownloadSize(digest);
+            if (downloadBytes < offset) {
+                return false;
+            }
+            checkFreeSpace(sizeBytes - downloadBytes);
+            ByteString newData = data.substring((int) Math.min(data.size(), downloadBytes - offset));
+            updateOrDelete(name, file -> {
+                appendContent(file, newData.asReadOnlyByteBuffer());
+                scansByName.computeIfAbsent(name, key -> verifier.createScan()).hashCompleteChunks(file);
+            });
+            if (offset + data.size() >= sizeBytes) {
+                commitFile(name, digest);
+            }
+            return true;
+        }
+    }
+
+    /** Makes the names of the stored files durable. One sync serves any number of files. */
+    public synchronized void syncNames() throws IOException {
+        if (hasUnsyncedNames) {
+            disk.sync();
+            hasUnsyncedNames = false;
+        }
     }
 
     /** Returns {@code byteCount} unverified bytes of a partial download, or none if they have not all arrived. */
@@ -204,13 +313,8 @@ public final class ModelStore {
         }
     }
 
-    /** Stores the partial download as the model, or deletes it and throws {@link DigestMismatchException}. */
-    void commitDownload(String digest) throws IOException {
-        commitFile(checkDigest(digest) + DOWNLOAD_SUFFIX, digest);
-    }
-
     /** Appends to a large file and syncs it in steps, because one fsync of all of it would stall every log on its disk. */
-    public static void appendContent(DiskFile file, ByteBuffer content) throws IOException {
+    private static void appendContent(DiskFile file, ByteBuffer content) throws IOException {
         long startOffset = file.getSize();
         long endOffset = startOffset + content.remaining();
         file.write(startOffset, content);
@@ -233,20 +337,24 @@ public final class ModelStore {
     private void commitFile(String name, String digest) throws IOException {
         updateOrDelete(name, file -> {
             verifier.authenticateFile(
-                    file, digest, Objects.requireNonNullElseGet(scansByName.remove(name), FileVerifier.Scan::new));
+                    file, digest, Objects.requireNonNullElseGet(scansByName.remove(name), verifier::createScan));
             file.sync();
         });
         synchronized (this) {
+            hasUnsyncedNames = true;
             disk.rename(name, digest);
-            disk.sync();
+            unreadableDigests.remove(digest);
         }
     }
 
-    /** Returns the new size. A failure deletes the file, because a second fsync can succeed without writing the data. */
-    private long updateOrDelete(String name, FileUpdate update) throws IOException {
+    private Object getLock(String digest) {
+        return locks[Math.floorMod(checkDigest(digest).hashCode(), LOCK_COUNT)];
+    }
+
+    /** A failure deletes the file, because a second fsync can succeed without writing the data. */
+    private void updateOrDelete(String name, FileUpdate update) throws IOException {
         try (DiskFile file = disk.openFile(name)) {
             update.apply(file);
-            return file.getSize();
         } catch (IOException e) {
             deleteFile(name);
             throw e;
@@ -274,6 +382,7 @@ public final class ModelStore {
             deleteFile(digest);
         } catch (IOException e) {
             LOG.warn("Cannot delete model {}: {}", digest, e.toString());
+            unreadableDigests.add(digest);
         }
     }
 }

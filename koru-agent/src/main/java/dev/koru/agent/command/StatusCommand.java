@@ -1,10 +1,14 @@
 package dev.koru.agent.command;
 
+import dev.koru.agent.daemon.AgentDirectory;
+import dev.koru.agent.local.CacheStatusSocket;
 import dev.koru.agent.local.ControlResponse;
 import dev.koru.agent.local.ControlSocket;
+import dev.koru.agent.model.CacheStatus;
 import dev.koru.api.json.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.util.HexFormat;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -16,7 +20,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "status", description = "Show the state of the running agent.")
+@Command(name = "status", description = "Show the state of the running agent or site cache.")
 final class StatusCommand implements Callable<Integer> {
     @Spec
     CommandSpec command;
@@ -29,8 +33,12 @@ final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        ControlResponse.Status status =
-                ControlSocket.requestStatus(directoryOption.getDirectory().getSocketFile());
+        AgentDirectory directory = directoryOption.getDirectory();
+        if (Files.exists(directory.getCacheSocketFile()) && !Files.exists(directory.getSocketFile())) {
+            printCacheStatus(CacheStatusSocket.requestStatus(directory.getCacheSocketFile()));
+            return CommandLine.ExitCode.OK;
+        }
+        ControlResponse.Status status = ControlSocket.requestStatus(directory.getSocketFile());
         PrintWriter out = command.commandLine().getOut();
         if (json) {
             out.println(Json.MAPPER.writeValueAsString(status));
@@ -45,6 +53,24 @@ final class StatusCommand implements Callable<Integer> {
             out.println("Unacknowledged reports: " + status.unacknowledgedReportCount());
         }
         return CommandLine.ExitCode.OK;
+    }
+
+    private void printCacheStatus(CacheStatus status) throws IOException {
+        PrintWriter out = command.commandLine().getOut();
+        if (json) {
+            out.println(Json.MAPPER.writeValueAsString(status));
+            return;
+        }
+        out.println("Gateway:          " + (status.connected() ? "connected" : "not connected"));
+        out.println("Files:            " + status.fileCount());
+        out.println("Used bytes:       " + status.usedBytes() + " of " + status.capacityBytes());
+        out.println("Pending files:    " + status.pendingFileCount());
+        out.println("Downloaded bytes: " + status.downloadedBytes());
+        out.println("Served bytes:     " + status.servedBytes());
+        out.println("Evicted bytes:    " + status.evictedBytes());
+        if (status.failure() != null) {
+            out.println("Failure:          " + status.failure());
+        }
     }
 
     private static String formatModel(@Nullable String name, String modelId) {

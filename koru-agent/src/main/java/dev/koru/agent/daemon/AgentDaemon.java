@@ -6,6 +6,7 @@ import dev.koru.agent.AgentPorts;
 import dev.koru.agent.fencing.SignatureVerifier;
 import dev.koru.agent.local.AttachmentMarker;
 import dev.koru.agent.local.ControlSocket;
+import dev.koru.agent.local.FingerprintChecker;
 import dev.koru.agent.local.GapFiles;
 import dev.koru.agent.local.HookControlProcess;
 import dev.koru.agent.local.HookRunner;
@@ -88,7 +89,10 @@ public final class AgentDaemon implements Closeable {
         addresses.useStorage(storage);
         ModelStore store = ModelStore.openDespiteErrors(LocalDisk.openLazily(directory.getModelDirectory()));
         ModelFingerprints fingerprints = new ModelFingerprints(
-                directory.getModelDirectory(), environment.createWorker("model-fingerprints"), eventLoop);
+                directory.getModelDirectory(),
+                environment.getDisk(),
+                environment.createWorker("model-fingerprints"),
+                eventLoop);
         ModelDirectory models = new ModelDirectory(
                 directory.getModelDirectory(),
                 fingerprints,
@@ -220,7 +224,7 @@ public final class AgentDaemon implements Closeable {
                                 new AttachmentMarker(
                                         directory.getAttachmentMarker(), environment.createWorker("attachment"))),
                         hookRunner,
-                        checker)
+                        new FingerprintChecker(fingerprints, checker))
                 : new HookControlProcess(eventLoop, hookRunner, checker, fingerprints, config.resolveLoadTimeout());
     }
 

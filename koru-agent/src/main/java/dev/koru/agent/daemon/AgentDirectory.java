@@ -30,6 +30,14 @@ public record AgentDirectory(Path root) {
         return root.resolve("control.sock");
     }
 
+    public Path getCacheDirectory() {
+        return root.resolve("cache");
+    }
+
+    public Path getCacheSocketFile() {
+        return root.resolve("cache.sock");
+    }
+
     public Path getGapDirectory() {
         return root.resolve("control.sock.gaps");
     }

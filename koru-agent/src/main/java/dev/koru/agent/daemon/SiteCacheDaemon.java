@@ -1,5 +1,6 @@
 package dev.koru.agent.daemon;
 
+import dev.koru.agent.local.CacheStatusSocket;
 import dev.koru.agent.model.SiteCache;
 import dev.koru.netty.SystemEnvironment;
 import dev.koru.protocol.wire.ClusterAddresses;
@@ -16,6 +17,8 @@ import dev.koru.transfer.ModelStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -32,14 +35,16 @@ public final class SiteCacheDaemon implements Closeable {
 
     private final Closeable directoryLock;
     private final SystemEnvironment environment;
+    private final CacheStatusSocket statusSocket;
 
     /** Starts serving on the model port of {@code listenAddress}. */
-    public SiteCacheDaemon(AgentDirectory directory, NodeAddress listenAddress) throws IOException {
+    public SiteCacheDaemon(AgentDirectory directory, NodeAddress listenAddress, OptionalLong capacityBytes)
+            throws IOException {
         DaemonConfig config = directory.readConfig();
         directoryLock = LocalDisk.open(directory.root()).lock();
         Credentials credentials = Credentials.load(directory.getCredentialsDirectory());
         environment = new SystemEnvironment(
-                directory.root().resolve("cache"), credentials, listenAddress.host(), listenAddress.basePort());
+                directory.getCacheDirectory(), credentials, listenAddress.host(), listenAddress.basePort());
         EventLoop eventLoop = environment.createEventLoop("cache");
         Executor worker = environment.createWorker("models");
         ModelStore store = ModelStore.open(environment.getDisk());
@@ -64,6 +69,7 @@ public final class SiteCacheDaemon implements Closeable {
                         worker,
                         environment.createRandom()),
                 environment.getDisk(),
+                capacityBytes,
                 addresses::acceptAddresses);
         List<ModelServer> servers = IntStream.range(0, SERVER_COUNT)
                 .mapToObj(index -> environment.createEventLoop("model-server"))
@@ -71,6 +77,10 @@ public final class SiteCacheDaemon implements Closeable {
                         new ModelServer(store, loop, environment.createWorker("model-reads"), cache.createPolicy(loop)))
                 .toList();
         ModelServer.listen(network, ModelServices.ROBOT_MODELS, servers);
+        statusSocket = new CacheStatusSocket(
+                directory.getCacheSocketFile(),
+                environment.createWorker("status"),
+                () -> CompletableFuture.supplyAsync(cache::getStatus, eventLoop).join());
         CertificateRenewer.create(directory, credentials, addresses, network::setCredentials)
                 .start(environment, eventLoop, () -> false);
         LOG.info("The site cache listens on {}:{}", listenAddress.host(), listenAddress.getPort(Port.ROBOT_MODELS));
@@ -78,6 +88,7 @@ public final class SiteCacheDaemon implements Closeable {
 
     @Override
     public void close() throws IOException {
+        statusSocket.close();
         environment.close();
         directoryLock.close();
     }

@@ -179,7 +179,10 @@ final class ActivationPlanner {
         if (target == null || target.getCandidate()) {
             next = target == null ? desired.getPrefetch() : desired.getCandidate();
         }
-        stager.stageModel(knownGoodVerification.findDueModel(desired).orElse(next), directive.getHardwareRevision());
+        Optional<ModelManifest> dueModel = knownGoodVerification.findDueModel(desired);
+        // A probe can return the robot to a watched model at any time.
+        stager.setBackground(target == null && dueModel.isEmpty() && !desired.getWatched());
+        stager.stageModel(dueModel.orElse(next), directive.getHardwareRevision());
         fallbackStager.stageFallbacks(directive);
         if (directive.hasStamp() && state.isDurable()) {
             deleteUnusedModels(desired, runningDigest);

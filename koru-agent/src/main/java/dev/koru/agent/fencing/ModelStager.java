@@ -34,6 +34,7 @@ final class ModelStager implements ModelDownloader.Listener {
     private String rejection = "";
     private String lastFailure = "";
     private long progressMillis;
+    private boolean background;
 
     ModelStager(EventLoop eventLoop, AgentPorts ports, Runnable onChange) {
         this.eventLoop = eventLoop;
@@ -57,7 +58,7 @@ final class ModelStager implements ModelDownloader.Listener {
         if (!ModelDigests.isValid(manifest.getDigest())
                 || !Releases.hasValidListing(manifest)
                 || !ports.verifier().isAuthentic(manifest)) {
-            rejection = "it does not have a valid signature of the operator";
+            rejection = "it lacks a valid signature of the operator";
             LOG.warn("Model {} does not have a valid signature of the operator", manifest.getDigest());
         } else if (files.isEmpty() && manifest.getFilesCount() > 0) {
             rejection = "it has no file for hardware revision " + hardwareRevision;
@@ -66,6 +67,11 @@ final class ModelStager implements ModelDownloader.Listener {
                     .fetchModel(
                             manifest.toBuilder().clearFiles().addAllFiles(files).build(), this);
         }
+    }
+
+    /** Sets whether the model is only a prefetch, which yields to the downloads that robots wait for. */
+    void setBackground(boolean isBackground) {
+        background = isBackground;
     }
 
     void cancelStaging() {
@@ -109,8 +115,18 @@ final class ModelStager implements ModelDownloader.Listener {
 
     @Override
     public void onProgress(long receivedBytes, long sizeBytes) {
+        onQueued();
+    }
+
+    @Override
+    public void onQueued() {
         lastFailure = "";
         progressMillis = eventLoop.getTimeMillis();
+    }
+
+    @Override
+    public boolean isBackground() {
+        return background;
     }
 
     @Override

@@ -40,6 +40,10 @@ final class Attachment {
     private final DeadlineTimer recheckTimer;
     private final Map<String, FileState> fileStates = new HashMap<>();
     private final Set<String> loadedDigests = new HashSet<>();
+
+    /** The models that were found damaged after they had been assigned, so that the client's copy in memory is damaged too. */
+    private final Set<String> taintedDigests = new HashSet<>();
+
     private ModelAssignment assignment = ModelAssignment.NONE;
     private ControlResponse.@Nullable Assignment sentAssignment;
     private long revertSequence;
@@ -96,6 +100,7 @@ final class Attachment {
         List<String> digests = listAssignedDigests();
         fileStates.keySet().retainAll(digests);
         loadedDigests.retainAll(digests);
+        taintedDigests.retainAll(digests);
         for (String digest : digests) {
             // The built-in model has no file.
             if (!digest.isEmpty() && fileStates.putIfAbsent(digest, FileState.CHECKING) == null) {
@@ -109,7 +114,10 @@ final class Attachment {
         if (!announcesLoads()) {
             loadedDigests.clear();
         }
-        if (digest != null && listAssignedDigests().contains(digest) && loadedDigests.add(digest)) {
+        if (digest != null
+                && listAssignedDigests().contains(digest)
+                && !taintedDigests.contains(digest)
+                && loadedDigests.add(digest)) {
             sendOrHoldAssignment();
         }
     }
@@ -173,6 +181,12 @@ final class Attachment {
             FileState previous = fileStates.replace(digest, intact ? FileState.INTACT : FileState.DAMAGED);
             if (previous == null) {
                 return;
+            }
+            if (intact) {
+                taintedDigests.remove(digest);
+            } else if (previous == FileState.INTACT) {
+                taintedDigests.add(digest);
+                loadedDigests.remove(digest);
             }
             sendOrHoldAssignment();
             if (!intact) {

@@ -1,120 +1,70 @@
 package dev.koru.agent.model;
 
+import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.runtime.Cancellable;
+import dev.koru.transfer.FileList;
+import dev.koru.transfer.Listings;
 import dev.koru.transfer.ModelDownloader;
+import dev.koru.transfer.ModelFetcher;
+import dev.koru.transfer.ModelStore;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Queue;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Downloads model files into the robot's store. Fetches of one file share its download. */
+/** Downloads model files into a store, and assembles no directories. It serves robots whose control process is simulated. */
 public final class DownloadingModelSource implements ModelSource {
     private static final Logger LOG = LoggerFactory.getLogger(DownloadingModelSource.class);
 
-    private record Fetch(
-            Queue<Map.Entry<String, Long>> remainingSizes, ModelManifest manifest, ModelDownloader.Listener listener) {
-        String getCurrentDigest() {
-            return remainingSizes.element().getKey();
-        }
-    }
-
     private final ModelDownloader.Context context;
-    private final ModelDownloader downloader;
-    private final List<Fetch> fetches = new ArrayList<>(2);
+    private final ModelFetcher fetcher;
 
     public DownloadingModelSource(ModelDownloader.Context context) {
         this.context = context;
-        downloader = new ModelDownloader(context);
+        fetcher = new ModelFetcher(context);
     }
 
     @Override
     public Cancellable fetchModel(ModelManifest manifest, ModelDownloader.Listener listener) {
-        Fetch fetch = new Fetch(new ArrayDeque<>(Releases.getFileSizes(manifest).entrySet()), manifest, listener);
-        fetches.add(fetch);
-        startNextFile(fetch);
-        return () -> {
-            if (fetches.remove(fetch) && listFetches(fetch.getCurrentDigest()).isEmpty()) {
-                downloader.cancelDownload(fetch.getCurrentDigest());
-            }
-        };
+        return fetcher.fetchModel(manifest, manifest.getDigest(), () -> listFiles(context.store(), manifest), listener);
     }
 
     @Override
     public void retainModels(List<String> digests, List<ModelManifest> releases) {
-        List<String> retainedDigests = new ArrayList<>(digests);
-        Stream.concat(releases.stream(), fetches.stream().map(Fetch::manifest))
-                .forEach(model ->
-                        retainedDigests.addAll(Releases.getFileSizes(model).keySet()));
         context.worker().execute(() -> {
             try {
-                context.store().retainModels(retainedDigests);
+                DigestSet retained = collectDigests(context.store(), digests, releases);
+                context.store().retainFiles(retained::containsDigest);
             } catch (IOException e) {
                 LOG.warn("Cannot delete unused models: {}", e.toString());
             }
         });
     }
 
-    private List<Fetch> listFetches(String digest) {
-        return fetches.stream()
-                .filter(fetch -> fetch.getCurrentDigest().equals(digest))
-                .toList();
+    /** Lists each file of {@code model} once. */
+    static FileList listFiles(ModelStore listings, ModelManifest model) throws IOException {
+        FileList files = new FileList();
+        DigestSet digests = new DigestSet();
+        Listings.visitFiles(listings, model, file -> {
+            if (digests.addDigest(file.getDigest())) {
+                files.addFile(file.getDigest(), file.getSizeBytes());
+            }
+        });
+        return files;
     }
 
-    private void startNextFile(Fetch fetch) {
-        String digest = fetch.getCurrentDigest();
-        downloader.startDownload(digest, fetch.remainingSizes().element().getValue(), new FileListener(digest));
-    }
-
-    private final class FileListener implements ModelDownloader.Listener {
-        private final String digest;
-
-        FileListener(String digest) {
-            this.digest = digest;
-        }
-
-        /** Skips a fetch that the listener of an earlier one has cancelled. */
-        private void notifyFetches(Consumer<Fetch> action) {
-            for (Fetch fetch : listFetches(digest)) {
-                if (fetches.contains(fetch)) {
-                    action.accept(fetch);
-                }
+    /** Returns {@code digests} and the files of {@code models}. A release whose listing has not arrived has no files yet. */
+    static DigestSet collectDigests(ModelStore listings, List<String> digests, List<ModelManifest> models)
+            throws IOException {
+        DigestSet collected = new DigestSet();
+        digests.stream().filter(ModelDigests::isValid).forEach(collected::addDigest);
+        for (ModelManifest model : models) {
+            if (!Releases.hasListingFile(model) || listings.verifyModel(model.getDigest())) {
+                Listings.visitFiles(listings, model, file -> collected.addDigest(file.getDigest()));
             }
         }
-
-        @Override
-        public void onStored() {
-            notifyFetches(fetch -> {
-                fetch.remainingSizes().remove();
-                if (fetch.remainingSizes().isEmpty()) {
-                    fetches.remove(fetch);
-                    fetch.listener().onStored();
-                } else {
-                    startNextFile(fetch);
-                }
-            });
-        }
-
-        @Override
-        public void onProgress(long receivedBytes, long sizeBytes) {
-            notifyFetches(fetch -> fetch.listener().onProgress(receivedBytes, sizeBytes));
-        }
-
-        @Override
-        public void onAttemptFailed(String cause) {
-            notifyFetches(fetch -> fetch.listener().onAttemptFailed(cause));
-        }
-
-        @Override
-        public void onRejected() {
-            notifyFetches(fetch -> fetch.listener().onRejected());
-        }
+        return collected;
     }
 }

@@ -4,44 +4,71 @@ import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.runtime.BlockingCall;
 import dev.koru.runtime.Cancellable;
+import dev.koru.runtime.LocalDisk;
+import dev.koru.transfer.FileList;
 import dev.koru.transfer.ModelDownloader;
+import dev.koru.transfer.ModelFetcher;
+import dev.koru.transfer.ModelStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The models of a real robot, as files and release directories that its control process can read. */
+/**
+ * The models of a real robot, as files and release directories that its control process can read. While a release is
+ * fetched, each of its files is named by its digest: it is downloaded, or linked from another release.
+ */
 public final class ModelDirectory implements ModelSource {
     private static final Logger LOG = LoggerFactory.getLogger(ModelDirectory.class);
-    private static final Duration ASSEMBLY_RETRY_DELAY = Duration.ofSeconds(10);
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
+    /** A listing has the digest of its release, which names the release's directory. */
+    private static final String LISTING_DIRECTORY_NAME = ".listings";
+
+    private record Retention(List<String> digests, List<ModelManifest> releases) {}
+
+    private final Path listingDirectory;
     private final ModelDownloader.Context context;
     private final ModelFingerprints fingerprints;
-    private final ModelSource downloads;
+    private final ModelStore listings;
+    private final ModelFetcher fetcher;
     private final ReleaseDirectories releases;
-    private final List<ModelFetch> fetches = new ArrayList<>(2);
-    private List<String> retainedDigests = List.of();
+    private final Map<String, Object> verificationLocks = new ConcurrentHashMap<>();
+
+    /** The worker reads these two. */
+    private final List<ModelFetch> fetches = new CopyOnWriteArrayList<>();
+
+    private volatile Optional<Retention> retention = Optional.empty();
 
     /** The store of {@code context} must be in {@code root}. */
     public ModelDirectory(Path root, ModelFingerprints fingerprints, ModelDownloader.Context context) {
         this.context = context;
         this.fingerprints = fingerprints;
-        downloads = new DownloadingModelSource(context);
-        releases = new ReleaseDirectories(root, context.store());
+        listingDirectory = root.resolve(LISTING_DIRECTORY_NAME);
+        listings = ModelStore.openLazily(LocalDisk.openLazily(listingDirectory));
+        fetcher = new ModelFetcher(context, listings);
+        releases = new ReleaseDirectories(root, listings);
     }
 
     /** Returns true if the model is present and intact. It blocks, and any thread may call it. */
     public boolean verifyModel(String digest) throws IOException {
-        return fingerprints.verifyModel(
-                digest,
-                () -> releases.containsRelease(digest)
-                        ? releases.verifyFiles(digest)
-                        : context.store().verifyModel(digest));
+        // A large model is then read once for concurrent checks.
+        synchronized (verificationLocks.computeIfAbsent(digest, key -> new Object())) {
+            return fingerprints.verifyModel(
+                    digest,
+                    () -> releases.containsRelease(digest)
+                            ? releases.verifyFiles(digest)
+                            : context.store().verifyModel(digest));
+        }
     }
 
     @Override
@@ -56,17 +83,46 @@ public final class ModelDirectory implements ModelSource {
 
     @Override
     public void retainModels(List<String> digests, List<ModelManifest> pendingReleases) {
-        retainedDigests = digests;
-        downloads.retainModels(digests, pendingReleases);
-        releases.retainChecksums(digests);
+        retention = Optional.of(new Retention(digests, pendingReleases));
         fingerprints.retainModels(digests);
+        verificationLocks.keySet().retainAll(digests);
+        context.worker().execute(this::deleteUnusedFiles);
+    }
+
+    /** A complete release needs no file under its digest. */
+    private void deleteUnusedFiles() {
+        if (retention.isEmpty()) {
+            return;
+        }
+        Retention current = retention.get();
+        List<String> digests = new ArrayList<>(current.digests());
+        List<ModelManifest> incompleteModels = new ArrayList<>(current.releases());
+        incompleteModels.removeIf(release -> releases.containsRelease(release.getDigest()));
+        for (ModelFetch fetch : fetches) {
+            digests.add(fetch.manifest.getDigest());
+            if (!fetch.complete) {
+                incompleteModels.add(fetch.manifest);
+            }
+        }
+        try {
+            DigestSet retained = DownloadingModelSource.collectDigests(listings, digests, incompleteModels);
+            if (!context.store().listDigests().stream().allMatch(retained::containsDigest)) {
+                fingerprints.changeLinks(() -> context.store().retainFiles(retained::containsDigest));
+            }
+            if (Files.isDirectory(listingDirectory)) {
+                listings.retainFiles(digests::contains);
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot delete unused models: {}", e.toString());
+        }
     }
 
     private final class ModelFetch implements ModelDownloader.Listener, Cancellable {
         private final ModelManifest manifest;
         private final ModelDownloader.Listener listener;
         private Cancellable step = () -> {};
-        private boolean cancelled;
+
+        private volatile boolean complete;
 
         ModelFetch(ModelManifest manifest, ModelDownloader.Listener listener) {
             this.manifest = manifest;
@@ -74,71 +130,87 @@ public final class ModelDirectory implements ModelSource {
         }
 
         void start() {
-            if (manifest.getFilesCount() == 0) {
-                step = downloads.fetchModel(manifest, this);
-            } else {
-                verifyRelease(false);
-            }
+            callOnWorker(this::verifyStoredModel, intact -> {
+                if (intact) {
+                    finishFetch();
+                } else {
+                    step = fetcher.fetchModel(manifest, manifest.getDigest(), this::planFiles, this);
+                }
+            });
         }
 
-        private void verifyRelease(boolean downloaded) {
-            Set<String> sharedDigests = new HashSet<>(retainedDigests);
-            fetches.stream()
-                    .filter(other -> !other.manifest.getDigest().equals(manifest.getDigest()))
-                    .forEach(other -> sharedDigests.addAll(
-                            Releases.getFileSizes(other.manifest).keySet()));
-            BlockingCall<Boolean> verification = () -> {
+        private boolean verifyStoredModel() throws IOException {
+            if (Releases.hasListingFile(manifest)) {
+                LocalDisk.createDirectories(listingDirectory);
+            }
+            return (manifest.getFilesCount() == 0 || releases.hasFilesOf(manifest))
+                    && verifyModel(manifest.getDigest());
+        }
+
+        /** The downloader verifies the linked files, and replaces a damaged one. */
+        private FileList planFiles() throws IOException {
+            DigestSet digests = collectFiles();
+            fingerprints.changeLinks(() -> {
+                releases.linkStoredFiles(digests);
+                return true;
+            });
+            return DownloadingModelSource.listFiles(listings, manifest);
+        }
+
+        private boolean completeModel() throws IOException {
+            DigestSet digests = collectFiles();
+            fingerprints.changeLinks(() -> {
+                releases.replaceCopies(digests, fingerprints::recordReplacement);
                 // Another fetch may have assembled it, and the control process may be reading it.
-                if (downloaded && !releases.verifyRelease(manifest)) {
-                    releases.assembleRelease(manifest, sharedDigests);
+                if (manifest.getFilesCount() > 0 && !releases.isLinkedFromStore(manifest)) {
+                    releases.assembleRelease(manifest);
                 }
-                return releases.verifyRelease(manifest);
-            };
+                return true;
+            });
+            fingerprints.recordIntactModel(manifest.getDigest());
+            complete = true;
+            deleteUnusedFiles();
+            return true;
+        }
+
+        private DigestSet collectFiles() throws IOException {
+            return DownloadingModelSource.collectDigests(listings, List.of(), List.of(manifest));
+        }
+
+        private void callOnWorker(BlockingCall<Boolean> call, Consumer<Boolean> onResult) {
             BlockingCall.submit(
                     context.worker(),
                     context.eventLoop(),
-                    verification,
-                    intact -> {
-                        if (intact) {
-                            finishFetch();
-                        } else {
-                            scheduleDownload(downloaded ? ASSEMBLY_RETRY_DELAY : Duration.ZERO);
+                    call,
+                    result -> {
+                        if (fetches.contains(this)) {
+                            onResult.accept(result);
                         }
                     },
                     failure -> {
-                        onAttemptFailed("cannot store the release: " + failure.getMessage());
-                        scheduleDownload(ASSEMBLY_RETRY_DELAY);
+                        if (fetches.contains(this)) {
+                            step = context.eventLoop().schedule(RETRY_DELAY, this::start);
+                            onAttemptFailed("cannot store the model: " + failure.getMessage());
+                        }
                     });
         }
 
-        private void scheduleDownload(Duration delay) {
-            if (!cancelled) {
-                step = context.eventLoop().schedule(delay, () -> step = downloads.fetchModel(manifest, this));
-            }
-        }
-
         private void finishFetch() {
-            fetches.remove(this);
-            fingerprints.recordIntactModel(manifest.getDigest());
-            if (!cancelled) {
-                listener.onStored();
-            }
+            cancel();
+            listener.onStored();
         }
 
         @Override
         public void cancel() {
-            cancelled = true;
-            fetches.remove(this);
             step.cancel();
+            if (fetches.remove(this) && !complete && manifest.getFilesCount() > 0) {
+                context.worker().execute(ModelDirectory.this::deleteUnusedFiles);
+            }
         }
 
         @Override
         public void onStored() {
-            if (manifest.getFilesCount() == 0) {
-                finishFetch();
-            } else {
-                verifyRelease(true);
-            }
+            callOnWorker(this::completeModel, completed -> finishFetch());
         }
 
         @Override
@@ -147,15 +219,23 @@ public final class ModelDirectory implements ModelSource {
         }
 
         @Override
+        public void onQueued() {
+            listener.onQueued();
+        }
+
+        @Override
         public void onAttemptFailed(String cause) {
-            if (!cancelled) {
-                listener.onAttemptFailed(cause);
-            }
+            listener.onAttemptFailed(cause);
         }
 
         @Override
         public void onRejected() {
             listener.onRejected();
+        }
+
+        @Override
+        public boolean isBackground() {
+            return listener.isBackground();
         }
     }
 }

@@ -45,6 +45,7 @@ final class ReadAuthorizer implements ConnectionListener<ModelChunk> {
     private int sentCount;
     private int serverIndex;
     private int failedAttemptCount;
+    private boolean answered;
 
     ReadAuthorizer(ModelDownloader.Context context, Consumer<ClusterAddresses> onAddresses) {
         this.context = context;
@@ -52,6 +53,11 @@ final class ReadAuthorizer implements ConnectionListener<ModelChunk> {
         addressTimer = new DeadlineTimer(context.eventLoop(), this::queryAddresses);
         closeTimer = new DeadlineTimer(
                 context.eventLoop(), () -> Objects.requireNonNull(connection).close());
+    }
+
+    /** Returns whether the last query was answered. */
+    boolean isConnected() {
+        return answered;
     }
 
     /** Keeps asking for the cluster's addresses. */
@@ -99,6 +105,7 @@ final class ReadAuthorizer implements ConnectionListener<ModelChunk> {
             return;
         }
         sentCount--;
+        answered = true;
         failedAttemptCount = 0;
         Query query = queries.remove(0);
         if (response.hasAddresses()) {
@@ -117,6 +124,7 @@ final class ReadAuthorizer implements ConnectionListener<ModelChunk> {
         if (queries.isEmpty()) {
             return;
         }
+        answered = false;
         serverIndex++;
         if (++failedAttemptCount < MAX_ATTEMPTS) {
             sendQueries(1);

@@ -44,11 +44,16 @@ activate_model() {
 
 # As in ModelFingerprints. Reading the content of a large model would exceed the lease.
 is_model_unchanged() {
-  local inode size seconds time_of_day sum=0
+  local inode size seconds time_of_day index sum=0 paths=("$KORU_MODEL_PATH" "$KORU_MODEL_PATH"/**/*)
   # Not every "stat" accepts a precision for %Z, so the nanoseconds come from %z.
   while read -r inode size seconds _ time_of_day _; do
     ((sum += inode + size + seconds * 1000000000 + 10#${time_of_day#*.}))
-  done < <(stat -c '%i %s %Z %z' -- "$KORU_MODEL_PATH" "$KORU_MODEL_PATH"/**/*)
+  done < <(
+    # The paths of a large release exceed the limit on the arguments of one command.
+    for ((index = 0; index < ${#paths[@]}; index += 1000)); do
+      stat -c '%i %s %Z %z' -- "${paths[@]:index:1000}"
+    done
+  )
   [[ $sum == "$fingerprint" ]]
 }
 

@@ -734,7 +734,7 @@ class HookSwitchTest implements ControlProcess.Listener {
                 new SystemEnvironment(directory.resolve("data"), FakeCluster.AUTHORITY.issueRobotCredentials("robot"));
         eventLoop = new PausableEventLoop(new BootTimeEventLoop(environment.createEventLoop("agent")));
         Path modelDirectory = directory.resolve("models");
-        fingerprints = new ModelFingerprints(modelDirectory, Runnable::run, eventLoop);
+        fingerprints = new ModelFingerprints(modelDirectory, environment.getDisk(), Runnable::run, eventLoop);
         Hooks hooks = new Hooks(
                 List.of("bash", "./preload"), List.of("bash", "./activate"), List.of("bash", "./stop"), timeoutSeconds);
         control = new HookControlProcess(

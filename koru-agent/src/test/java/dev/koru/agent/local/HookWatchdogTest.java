@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.agent.model.ModelFingerprints;
 import dev.koru.protocol.ModelDigests;
+import dev.koru.runtime.LocalDisk;
+import dev.koru.testkit.Simulation;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +30,11 @@ class HookWatchdogTest {
         String digest = "a".repeat(64);
         Files.writeString(
                 Files.createDirectories(modelDirectory.resolve(digest + "/a b")).resolve(".weights"), "old");
-        ModelFingerprints fingerprints = new ModelFingerprints(modelDirectory, Runnable::run, null);
+        ModelFingerprints fingerprints = new ModelFingerprints(
+                modelDirectory,
+                LocalDisk.openLazily(modelDirectory),
+                Runnable::run,
+                new Simulation(1).addMachine("robot").start().createEventLoop("agent"));
         fingerprints.verifyModel(digest, () -> true);
         Hooks hooks = new Hooks(List.of(), List.of("touch", "activated"), List.of("touch", "stopped"), 20);
         HookWatchdog watchdog = new HookWatchdog(new HookRunner(null, hooks, directory, modelDirectory));

@@ -12,6 +12,7 @@ import dev.koru.protocol.wire.ModelChunk;
 import dev.koru.protocol.wire.ModelChunkRequest;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.ReleaseFile;
+import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.ConnectionListener;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.DiskFile;
@@ -22,6 +23,7 @@ import dev.koru.runtime.Service;
 import dev.koru.testkit.SimulatedMachine;
 import dev.koru.testkit.Simulation;
 import dev.koru.transfer.DigestMismatchException;
+import dev.koru.transfer.FileRequest;
 import dev.koru.transfer.ModelDownloader;
 import dev.koru.transfer.ModelServer;
 import dev.koru.transfer.ModelServices;
@@ -34,6 +36,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -57,6 +60,7 @@ class ModelTransferTest {
     private int maxServedBytes = Integer.MAX_VALUE;
     private String revokedName = "";
     private int rejectionCount;
+    private OptionalLong cacheCapacityBytes = OptionalLong.empty();
     private final List<ClusterAddresses> learnedAddresses = new ArrayList<>();
     private final List<byte[]> releaseContents = new ArrayList<>();
     private ClusterAddresses addresses =
@@ -316,7 +320,7 @@ class ModelTransferTest {
         ModelDownloader.Context context = createContext(machine, originName);
         startServer(
                 context,
-                new SiteCache(context, machine.getDisk().getRoot(), learnedAddresses::add)
+                new SiteCache(context, machine.getDisk().getRoot(), cacheCapacityBytes, learnedAddresses::add)
                         .createPolicy(context.eventLoop()));
     }
 
@@ -324,7 +328,7 @@ class ModelTransferTest {
             throws IOException {
         CompletableFuture<Boolean> stored = new CompletableFuture<>();
         new ModelDownloader(createContext(machine, serverNames))
-                .startDownload(digest, maxSizeBytes, new ModelDownloader.Listener() {
+                .startDownload(new FileRequest(digest, maxSizeBytes), new ModelDownloader.Listener() {
                     @Override
                     public void onStored() {
                         stored.complete(true);
@@ -381,7 +385,7 @@ class ModelTransferTest {
         CompletableFuture<Boolean> stored = new CompletableFuture<>();
 
         new ModelDownloader(createRobotContext(disk))
-                .startDownload(digest, content.length, () -> stored.complete(true));
+                .startDownload(new FileRequest(digest, content.length), () -> stored.complete(true));
 
         assertStored(robot, stored);
         // The first sync is at the end, or after 8 MiB.
@@ -476,19 +480,87 @@ class ModelTransferTest {
     }
 
     @Test
-    void siteCacheKeepsEightModelsAcrossRestarts() throws IOException {
+    void siteCacheKeepsTheLatestBytesAcrossRestarts() throws IOException {
         SimulatedMachine cache = simulation.addMachine("cache");
         content = new byte[1000];
+        cacheCapacityBytes = OptionalLong.of(9500);
+        List<String> digests = new ArrayList<>();
         for (int index = 0; index < 12; index++) {
             createModel();
+            digests.add(digest);
             startOrigin("origin" + index);
             startCache(cache, "origin" + index);
             assertStored(robot, startDownload(robot, content.length, "cache"));
+            simulation.runFor(Duration.ofMinutes(1));
         }
 
         assertThat(cache.getDisk().getRoot().listNames())
                 .filteredOn(ModelDigests::isValid)
-                .hasSize(8);
+                .containsExactlyInAnyOrderElementsOf(digests.subList(3, 12));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 100})
+    void siteCacheDownloadsEachOfAHundredModelsOnce(int capacityInModels) throws IOException {
+        content = new byte[100_000];
+        createModel();
+        ModelManifest models = createRelease(100);
+        cacheCapacityBytes = OptionalLong.of((long) capacityInModels * content.length);
+        startOrigin("origin");
+        SimulatedMachine cache = simulation.addMachine("cache");
+        startCache(cache, "origin");
+        maxServedBytes = 0;
+        List<CompletableFuture<Boolean>> downloads = new ArrayList<>();
+        for (int index = 0; index < 200; index++) {
+            digest = models.getFiles(index % 100).getDigest();
+            downloads.add(startDownload(simulation.addMachine("robot" + index), content.length, "cache", "origin"));
+        }
+
+        for (int second = 0; second < 400 && !downloads.stream().allMatch(CompletableFuture::isDone); second++) {
+            maxServedBytes = servedBytes + 3 * content.length;
+            simulation.runFor(Duration.ofSeconds(1));
+            assertThat(cache.getDisk().getUsedBytes()).isLessThan(cacheCapacityBytes.getAsLong() + 10_000);
+        }
+
+        assertThat(downloads).allMatch(CompletableFuture::isDone);
+        assertThat(servedBytes).isLessThan(110 * content.length);
+    }
+
+    @Test
+    void robotsBypassASiteCacheThatIsSmallerThanTheFile() throws IOException {
+        cacheCapacityBytes = OptionalLong.of(content.length - 1);
+        startOrigin("origin");
+        startCache(simulation.addMachine("cache"), "origin");
+
+        assertStored(robot, startDownload(robot, content.length, "cache", "origin"));
+    }
+
+    @Test
+    void smallFilesShareTheirRoundTripsAlsoThroughASiteCache() throws IOException {
+        content = new byte[1000];
+        createModel();
+        ModelManifest release = createRelease(1000);
+        startOrigin("origin");
+        startCache(simulation.addMachine("cache"), "origin");
+        simulation.getNetwork().setLatency(Duration.ofMillis(100));
+        CompletableFuture<Boolean> stored = new CompletableFuture<>();
+
+        new DownloadingModelSource(createContext(robot, "cache")).fetchModel(release, () -> stored.complete(true));
+
+        assertThat(simulation.awaitResult(stored, Duration.ofSeconds(20))).isTrue();
+        assertThat(servedBytes).isEqualTo(1000 * content.length);
+    }
+
+    @Test
+    void releaseThatDoesNotFitDownloadsNothing() throws IOException {
+        ModelManifest release = createRelease(3);
+        startOrigin("origin");
+        robot.getDisk().setFreeBytes((32 << 20) + 2L * content.length + 1);
+
+        new DownloadingModelSource(createContext(robot, "origin")).fetchModel(release, () -> {});
+        simulation.runFor(TIMEOUT);
+
+        assertThat(servedBytes).isZero();
     }
 
     /** Only the controller that has received an upload has the model. */
@@ -503,14 +575,14 @@ class ModelTransferTest {
                 createContext(simulation.addMachine("follower"), ModelServices.NODE_MODELS, "leader", "peer");
         ModelDownloader downloader = new ModelDownloader(follower);
         leader.pause();
-        downloader.startDownload(digest, content.length, () -> {});
+        Cancellable download = downloader.startDownload(new FileRequest(digest, content.length), () -> {});
         simulation.runFor(Duration.ofSeconds(31));
-        downloader.cancelDownload(digest);
+        download.cancel();
         leader.resume();
         origin.store().importModel(digest, new ByteArrayInputStream(content));
         CompletableFuture<Boolean> stored = new CompletableFuture<>();
 
-        downloader.startDownload(digest, content.length, () -> stored.complete(true));
+        downloader.startDownload(new FileRequest(digest, content.length), () -> stored.complete(true));
 
         assertThat(simulation.awaitResult(stored, Duration.ofSeconds(2))).isTrue();
     }
@@ -526,8 +598,8 @@ class ModelTransferTest {
         ModelDownloader downloader = new ModelDownloader(gateway);
         startServer(gateway, new ModelServer.Policy() {
             @Override
-            public void onMiss(String fileDigest) {
-                downloader.startDownload(fileDigest, content.length, () -> {});
+            public void onMiss(ModelChunkRequest request) {
+                downloader.startDownload(new FileRequest(request.getDigest(), content.length), () -> {});
             }
         });
         CompletableFuture<Boolean> stored = new CompletableFuture<>();
@@ -566,7 +638,7 @@ class ModelTransferTest {
         CompletableFuture<Boolean> stored = new CompletableFuture<>();
 
         new ModelDownloader(createRobotContext(disk))
-                .startDownload(digest, content.length, () -> stored.complete(true));
+                .startDownload(new FileRequest(digest, content.length), () -> stored.complete(true));
 
         assertStored(robot, stored);
         assertThat(replaced).isTrue();
@@ -578,7 +650,7 @@ class ModelTransferTest {
         robot.getDisk().setFreeBytes(content.length);
         List<String> events = new ArrayList<>();
         new ModelDownloader(createContext(robot, "origin"))
-                .startDownload(digest, content.length, new ModelDownloader.Listener() {
+                .startDownload(new FileRequest(digest, content.length), new ModelDownloader.Listener() {
                     @Override
                     public void onStored() {}
 
@@ -614,7 +686,9 @@ class ModelTransferTest {
     private ModelDirectory openModels(Path directory) throws IOException {
         ModelDownloader.Context context = createRobotContext(LocalDisk.open(directory));
         return new ModelDirectory(
-                directory, new ModelFingerprints(directory, context.worker(), context.eventLoop()), context);
+                directory,
+                new ModelFingerprints(directory, robot.getDisk().getRoot(), context.worker(), context.eventLoop()),
+                context);
     }
 
     private ModelDownloader.Context createRobotContext(Disk disk) throws IOException {

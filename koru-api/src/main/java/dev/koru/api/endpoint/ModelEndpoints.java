@@ -10,10 +10,13 @@ import dev.koru.api.ActionRequest;
 import dev.koru.api.PageQuery;
 import dev.koru.api.fleet.ModelChange;
 import dev.koru.api.model.BaselineRequest;
+import dev.koru.api.model.FileRange;
 import dev.koru.api.model.LabelRequest;
 import dev.koru.api.model.ModelInfo;
 import dev.koru.api.model.ModelRegistration;
+import dev.koru.api.model.PendingUpload;
 import dev.koru.api.model.RecallRequest;
+import dev.koru.api.model.UploadResult;
 
 /** The endpoints of the model registry. */
 public final class ModelEndpoints {
@@ -51,6 +54,36 @@ public final class ModelEndpoints {
             ActionRequest.class,
             ModelInfo.class,
             "Delete the files of an unused model");
+    public static final Endpoint<ModelRegistration, ItemList<FileRange>> BEGIN_UPLOAD = Endpoint.ofList(
+            MODEL_UPLOAD,
+            "/uploads",
+            OPERATOR,
+            ModelRegistration.class,
+            FileRange.class,
+            "Begin or resume the upload of a model, and list the bytes that the cluster lacks");
+    public static final Endpoint<NoParameters, UploadResult> WRITE_UPLOAD = Endpoint.of(
+            MODEL_UPLOAD,
+            "/uploads/{name}/content",
+            OPERATOR,
+            NoParameters.class,
+            UploadResult.class,
+            "Send file content of the upload with this digest");
+    public static final Endpoint<ModelRegistration, ModelInfo> COMMIT_UPLOAD = Endpoint.of(
+            Endpoint.Kind.SLOW_ACTION,
+            "/uploads/commit",
+            OPERATOR,
+            ModelRegistration.class,
+            ModelInfo.class,
+            "Register an uploaded model");
+    public static final Endpoint<NoParameters, ItemList<PendingUpload>> LIST_UPLOADS = Endpoint.ofList(
+            READ, "/uploads", VIEWER, NoParameters.class, PendingUpload.class, "List the unfinished uploads");
+    public static final Endpoint<NoParameters, ItemList<PendingUpload>> CANCEL_UPLOAD = Endpoint.ofList(
+            ACTION,
+            "/uploads/{name}/cancel",
+            OPERATOR,
+            NoParameters.class,
+            PendingUpload.class,
+            "Delete the files of an unfinished upload");
 
     private ModelEndpoints() {}
 }

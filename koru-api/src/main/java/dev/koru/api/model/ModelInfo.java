@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param baseline whether it was registered as the known-good model
  * @param recalled whether it is revoked everywhere
  * @param deleted whether its files were removed; the name, the digest and any recall remain
- * @param files empty unless the model is a release of several files
+ * @param fileCount the number of files, for all hardware revisions
+ * @param files the files of a release, unless it has an empty one or its listing exceeds 8 KiB
  */
 public record ModelInfo(
         String name,
@@ -25,6 +26,7 @@ public record ModelInfo(
         boolean recalled,
         boolean deleted,
         List<String> labels,
+        int fileCount,
         List<ModelFile> files) {
     /**
      * One file of a release.
@@ -43,6 +45,6 @@ public record ModelInfo(
             String registeredBy,
             boolean baseline,
             boolean recalled) {
-        this(name, digest, sizeBytes, registeredAt, registeredBy, baseline, recalled, false, List.of(), List.of());
+        this(name, digest, sizeBytes, registeredAt, registeredBy, baseline, recalled, false, List.of(), 1, List.of());
     }
 }

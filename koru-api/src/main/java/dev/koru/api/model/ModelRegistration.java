@@ -21,8 +21,8 @@ public record ModelRegistration(
         boolean baseline,
         boolean confirm,
         int listingBytes) {
-    public static final long MAX_SIZE_BYTES = 16L << 30;
-    private static final int MAX_LISTING_BYTES = 8192;
+    public static final long MAX_SIZE_BYTES = 64L << 30;
+    public static final int MAX_LISTING_BYTES = 4 << 20;
 
     public ModelRegistration {
         Validation.requireName("name", name);

@@ -22,17 +22,18 @@ public final class ProgressBar implements LongConsumer {
         this.total = total;
     }
 
-    /** Returns the content of {@code file} as a body that shows its progress whenever it is read. */
+    /** Returns a consumer of the number of completed bytes. */
     @SuppressWarnings("SystemConsoleNull") // Console.isTerminal does not exist in Java 17.
+    public static LongConsumer create(String label, long totalBytes, OutputOptions output) {
+        return System.console() == null ? completedBytes -> {} : new ProgressBar(output.getErr(), label, totalBytes);
+    }
+
+    /** Returns the content of {@code file} as a body that shows its progress whenever it is read. */
     public static RequestBody trackFile(Path file, String label, OutputOptions output) throws IOException {
         RequestBody body = RequestBody.ofFile(file);
-        if (System.console() == null) {
-            return body;
-        }
         return new RequestBody(
                 body.sizeBytes(),
-                () -> new CountingInputStream(
-                        body.source().open(), new ProgressBar(output.getErr(), label, body.sizeBytes())));
+                () -> new CountingInputStream(body.source().open(), create(label, body.sizeBytes(), output)));
     }
 
     public static String formatBar(long completed, long total) {

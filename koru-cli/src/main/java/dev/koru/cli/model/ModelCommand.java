@@ -7,6 +7,7 @@ import dev.koru.api.fleet.Selector;
 import dev.koru.api.model.BaselineRequest;
 import dev.koru.api.model.LabelRequest;
 import dev.koru.api.model.ModelInfo;
+import dev.koru.api.model.PendingUpload;
 import dev.koru.api.model.RecallRequest;
 import dev.koru.cli.common.ApiCommand;
 import dev.koru.cli.common.PageOptions;
@@ -31,7 +32,9 @@ import picocli.CommandLine.Parameters;
             ModelCommand.Baseline.class,
             ModelCommand.Label.class,
             ModelCommand.Recall.class,
-            ModelCommand.Delete.class
+            ModelCommand.Delete.class,
+            ModelCommand.ListUploads.class,
+            ModelCommand.CancelUpload.class
         })
 public final class ModelCommand {
     @Command(name = "list", description = "List the registered models.")
@@ -112,6 +115,32 @@ public final class ModelCommand {
             output.printResult(
                     client.call(ModelEndpoints.DELETE_MODEL.forName(model), new ActionRequest(reason.getText())),
                     deleted -> "Deleted model " + deleted.name());
+        }
+    }
+
+    @Command(name = "uploads", description = "List the registrations that are in progress or were interrupted.")
+    static final class ListUploads extends ApiCommand {
+        @Override
+        protected void execute(KoruClient client) {
+            TextTable<PendingUpload> table = new TextTable<PendingUpload>()
+                    .addColumn("NAME", PendingUpload::name)
+                    .addColumn("DIGEST", upload -> TextFormats.formatDigest(upload.digest()))
+                    .addColumn("BYTES", PendingUpload::sizeBytes)
+                    .addColumn("MISSING", PendingUpload::missingBytes)
+                    .addColumn("ACTIVE", PendingUpload::active);
+            output.printResult(client.call(ModelEndpoints.LIST_UPLOADS), table::formatItems);
+        }
+    }
+
+    @Command(name = "cancel-upload", description = "Delete the files of an interrupted registration.")
+    static final class CancelUpload extends ModelTargetCommand {
+        @Override
+        protected void execute(KoruClient client) {
+            output.printResult(
+                    client.call(ModelEndpoints.CANCEL_UPLOAD.forName(model)),
+                    uploads -> uploads.items().stream().anyMatch(PendingUpload::active)
+                            ? "Cancelled the upload of " + model + ". If its client still runs, it begins again."
+                            : "Cancelled the upload of " + model);
         }
     }
 

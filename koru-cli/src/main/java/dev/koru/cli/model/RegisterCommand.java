@@ -3,14 +3,11 @@ package dev.koru.cli.model;
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.api.client.KoruClient;
-import dev.koru.api.client.RequestBody;
 import dev.koru.api.endpoint.ModelEndpoints;
 import dev.koru.api.model.LabelRequest;
 import dev.koru.api.model.ModelInfo;
 import dev.koru.api.model.ModelRegistration;
 import dev.koru.cli.common.ApiCommand;
-import dev.koru.cli.common.ProgressBar;
-import dev.koru.protocol.ModelDigests;
 import dev.koru.security.Credentials;
 import dev.koru.security.Pem;
 import dev.koru.security.Signatures;
@@ -33,13 +30,19 @@ final class RegisterCommand extends ApiCommand {
             paramLabel = "PATH",
             arity = "0..*",
             description = "The model file, or the files and directories of a release.")
-    List<Path> paths = new ArrayList<>();
+    List<String> paths = new ArrayList<>();
 
     @Option(
             names = "--hardware",
             paramLabel = "REVISION=PATH",
             description = "A file or directory of the release for one hardware revision. Repeatable.")
     List<String> hardwarePaths = new ArrayList<>();
+
+    @Option(
+            names = "--exclude",
+            paramLabel = "GLOB",
+            description = "Omit the files and directories whose name or relative path matches. Repeatable.")
+    List<String> excludedGlobs = new ArrayList<>();
 
     @Option(
             names = "--label",
@@ -75,25 +78,25 @@ final class RegisterCommand extends ApiCommand {
                         .identity()
                         .privateKey()
                 : Pem.parsePrivateKey(Files.readString(signingKeyFile));
+        Validation.requireName("name", name);
         LabelRequest labelRequest = new LabelRequest(labels);
-        String digest;
-        RequestBody content;
-        int listingBytes = 0;
-        if (paths.size() == 1 && hardwarePaths.isEmpty() && !Files.isDirectory(paths.get(0))) {
-            digest = ReleaseContent.hashFile(paths.get(0), output);
-            content = ProgressBar.trackFile(paths.get(0), "Uploading", output);
-        } else {
-            ReleaseContent release = readRelease();
-            digest = ModelDigests.computeDigest(release.formatListing());
-            listingBytes = release.formatListing().length;
-            content = release.toBody();
-        }
+        ModelContent content = ModelContent.read(listSources(), excludedGlobs, output);
         String signature = Base64.getEncoder()
-                .encodeToString(Signatures.signModel(digest, signingKey).toByteArray());
-        ModelInfo registered = client.upload(
-                ModelEndpoints.REGISTER_MODEL,
-                new ModelRegistration(name, digest, content.sizeBytes(), signature, knownGood, confirm, listingBytes),
-                content);
+                .encodeToString(
+                        Signatures.signModel(content.getDigest(), signingKey).toByteArray());
+        ModelRegistration registration = new ModelRegistration(
+                name,
+                content.getDigest(),
+                content.getSizeBytes(),
+                signature,
+                knownGood,
+                confirm,
+                content.getListing().length);
+        ModelInfo registered = new ModelUploader(client, registration, content, output).registerModel();
+        if (content.needsListingFile()) {
+            output.printProgress("The release has an empty file or a listing above 8 KiB, so agents of feature level 6"
+                    + " cannot download it. Upgrade them before its rollout.");
+        }
         if (!labels.isEmpty()) {
             try {
                 registered = client.withIdempotencyKey(UUID.randomUUID().toString())
@@ -105,19 +108,19 @@ final class RegisterCommand extends ApiCommand {
         output.printResult(registered, model -> "Registered model " + model.name() + " with digest " + model.digest());
     }
 
-    private ReleaseContent readRelease() throws IOException {
+    private List<ModelContent.Source> listSources() {
         Validation.require(!paths.isEmpty() || !hardwarePaths.isEmpty(), "expected a PATH or --hardware");
-        ReleaseContent release = new ReleaseContent();
-        for (Path path : paths) {
-            release.addPath(path, "", output);
+        List<ModelContent.Source> sources = new ArrayList<>();
+        for (String path : paths) {
+            sources.add(new ModelContent.Source(new LocalLocation(Path.of(path)), ""));
         }
         for (String entry : hardwarePaths) {
             String[] parts = entry.split("=", 2);
             Validation.require(
                     parts.length == 2 && !parts[0].isEmpty() && !parts[1].isEmpty(),
                     "--hardware must be REVISION=PATH, but is " + Validation.quote(entry));
-            release.addPath(Path.of(parts[1]), parts[0], output);
+            sources.add(new ModelContent.Source(new LocalLocation(Path.of(parts[1])), parts[0]));
         }
-        return release;
+        return sources;
     }
 }

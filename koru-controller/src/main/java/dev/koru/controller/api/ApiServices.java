@@ -7,6 +7,7 @@ import dev.koru.api.cluster.ClusterApi;
 import dev.koru.api.fleet.FleetApi;
 import dev.koru.api.metric.MetricApi;
 import dev.koru.api.model.ModelApi;
+import dev.koru.api.model.UploadApi;
 import dev.koru.api.policy.PolicyApi;
 import dev.koru.api.report.ReportApi;
 import dev.koru.api.robot.RobotApi;
@@ -17,6 +18,7 @@ import dev.koru.api.webhook.WebhookApi;
 public record ApiServices(
         FleetApi fleet,
         ModelApi models,
+        UploadApi uploads,
         RolloutApi rollouts,
         ReportApi reports,
         MetricApi metrics,

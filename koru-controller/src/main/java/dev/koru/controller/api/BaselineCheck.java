@@ -46,8 +46,12 @@ final class BaselineCheck {
     CompletableFuture<ControllerState> checkAndSave(Command.Builder command, Consumer<ControllerState> preparation) {
         return requests.prepareAndSave(command, state -> {
             preparation.accept(state);
-            return checkLostRollback(state, command).thenCompose(checked -> checkConfirmation(state, command));
+            return checkCommand(state, command);
         });
+    }
+
+    CompletableFuture<Command.Builder> checkCommand(ControllerState state, Command.Builder command) {
+        return checkLostRollback(state, command).thenCompose(checked -> checkConfirmation(state, command));
     }
 
     private CompletableFuture<Command.Builder> checkConfirmation(ControllerState state, Command.Builder command) {

@@ -263,7 +263,7 @@ public final class ClusterService implements ClusterApi {
             } while (!chunk.isEmpty() && page.size() < FILE_PAGE_BYTES);
             return CompletableFuture.completedFuture(page);
         } catch (IOException e) {
-            if (!Models.hasStoredFile(state, query.digest())) {
+            if (!Models.mayHaveFile(state, query.digest())) {
                 throw ApiException.notFound("no stored model has the file " + query.digest());
             }
             return modelCopies

@@ -7,7 +7,9 @@ import dev.koru.api.robot.WorstRobot;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.DesiredStates;
 import dev.koru.controller.state.Enrollments;
+import dev.koru.controller.state.Models;
 import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.Releases;
 import dev.koru.protocol.report.RobotConditions;
 import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.FleetTable;
@@ -15,12 +17,17 @@ import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.RobotStatusPage;
 import dev.koru.protocol.wire.WorstRobots;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Adds names to the robot states that partitions return. */
 final class RobotDescriber {
     private static final String DUPLICATE_CAUSE = "several agents report under this robot id";
+    private static final Pattern LEVEL_6_REJECTION =
+            Pattern.compile("model (\\S+) is rejected: it does not have a valid signature of the operator");
 
     private final ControllerState state;
     private final FleetTable table;
@@ -83,7 +90,20 @@ final class RobotDescriber {
         }
         return robot.getDuplicated()
                 ? DUPLICATE_CAUSE
-                : toNullIfEmpty(robot.getStatus().getCause());
+                : toNullIfEmpty(explainCause(robot.getStatus().getCause()));
+    }
+
+    /** An agent of feature level 6 takes the manifest of a release with a listing file for a forged one. */
+    private String explainCause(String cause) {
+        return Optional.of(LEVEL_6_REJECTION.matcher(cause))
+                .filter(Matcher::matches)
+                .map(rejection -> rejection.group(1))
+                .filter(name -> Models.findIndex(state, name).stream()
+                        .anyMatch(index ->
+                                Releases.hasListingFile(state.getModels(index).getManifest())))
+                .map(name -> "upgrade the agent: it cannot download release " + name
+                        + ", which has an empty file or a listing above 8 KiB")
+                .orElse(cause);
     }
 
     /** The partition may have applied an import that is newer than the state. */

@@ -10,6 +10,7 @@ import dev.koru.controller.proto.ModelRecord;
 import dev.koru.controller.replica.Replica;
 import dev.koru.controller.state.DesiredStates;
 import dev.koru.controller.state.Models;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.ModelChunk;
 import dev.koru.protocol.wire.ModelChunkRequest;
@@ -19,6 +20,7 @@ import dev.koru.runtime.EventLoop;
 import dev.koru.transfer.ModelServices;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,8 +34,11 @@ import java.util.stream.Stream;
 /** Finds out which controllers hold durable, verified copies of models. Thread-safe. */
 public final class ModelCopies {
     private static final Duration POLL_PERIOD = Duration.ofMillis(100);
-    private static final long BASE_TIMEOUT_MILLIS = 30_000;
-    /** The timeout allows for transfers as slow as this. */
+
+    /** Longer than a download waits for a peer that has stopped responding. */
+    private static final long STALL_TIMEOUT_MILLIS = 45_000;
+
+    /** Controllers of feature level 6 report no progress, so the timeout allows for transfers as slow as this. */
     private static final long MIN_BYTES_PER_MILLISECOND = 5000;
 
     /**
@@ -56,14 +61,14 @@ public final class ModelCopies {
         this.replica = replica;
     }
 
-    /** Completes once a majority of the voters hold {@code model}, or fails with {@link ApiException} after a timeout. */
-    public CompletableFuture<Void> awaitMajority(ModelManifest model) {
-        CompletableFuture<Void> result = new CompletableFuture<>();
-        EventLoop eventLoop = replica.getEventLoop();
-        long deadlineMillis =
-                eventLoop.getTimeMillis() + BASE_TIMEOUT_MILLIS + model.getSizeBytes() / MIN_BYTES_PER_MILLISECOND;
-        eventLoop.execute(() -> pollVoters(model, deadlineMillis, result));
-        return result;
+    /**
+     * Completes once a majority of the voters hold {@code model}, which {@code state} announces. Fails with {@link
+     * ApiException} if the copying stalls.
+     */
+    public CompletableFuture<Void> awaitMajority(ControllerState state, ModelManifest model, Runnable onPoll) {
+        MajorityWait wait = new MajorityWait(state, model, onPoll);
+        replica.getEventLoop().execute(wait::pollVoters);
+        return wait.result;
     }
 
     /**
@@ -152,27 +157,6 @@ public final class ModelCopies {
                         .findFirst());
     }
 
-    private void pollVoters(ModelManifest model, long deadlineMillis, CompletableFuture<Void> result) {
-        EventLoop eventLoop = replica.getEventLoop();
-        List<String> voters = replica.getLogStatus().getVoterNames();
-        countCopies(voters, List.of(model))
-                .thenAcceptAsync(
-                        copies -> {
-                            long copyCount = copies.getOrDefault(model.getDigest(), 0L);
-                            if (2 * copyCount > voters.size()) {
-                                result.complete(null);
-                            } else if (eventLoop.getTimeMillis() < deadlineMillis) {
-                                eventLoop.schedule(POLL_PERIOD, () -> pollVoters(model, deadlineMillis, result));
-                            } else {
-                                result.completeExceptionally(new ApiException(
-                                        ErrorCode.UNAVAILABLE,
-                                        "model '%s' was not registered: only %d of %d controllers stored it; check their disks and connections"
-                                                .formatted(model.getName(), copyCount, voters.size())));
-                            }
-                        },
-                        eventLoop);
-    }
-
     /** Returns the number of copies by digest, for the models that have any. */
     CompletableFuture<Map<String, Long>> countCopies(List<String> nodeNames, List<ModelManifest> models) {
         return Futures.collectResults(nodeNames, name -> listCopies(name, models))
@@ -183,26 +167,116 @@ public final class ModelCopies {
 
     /** Lists those of {@code models} that a node holds. A read past the end of a stored file returns its size and no data. */
     private CompletableFuture<List<ModelManifest>> listCopies(String nodeName, List<ModelManifest> models) {
-
         List<ModelChunkRequest> probes = models.stream()
-                .flatMap(model -> Releases.getFileSizes(model).keySet().stream())
+                .flatMap(model -> Releases.hasListingFile(model)
+                        ? Stream.of(createModelProbe(model, 0))
+                        : Releases.getFileSizes(model).keySet().stream().map(ModelCopies::createFileProbe))
                 .distinct()
-                .map(digest -> ModelChunkRequest.newBuilder()
-                        .setDigest(digest)
-                        .setOffset(Long.MAX_VALUE)
-                        .build())
                 .toList();
         return nodes.sendRequests(nodeName, ModelServices.NODE_MODELS, probes)
                 .thenApply(chunks -> selectCompleteModels(models, chunks).toList());
     }
 
+    private static ModelChunkRequest createFileProbe(String digest) {
+        return ModelChunkRequest.newBuilder()
+                .setDigest(digest)
+                .setOffset(Long.MAX_VALUE)
+                .build();
+    }
+
+    private static ModelChunkRequest createModelProbe(ModelManifest model, long logIndex) {
+        return ModelChunkRequest.newBuilder()
+                .setDigest(model.getDigest())
+                .setProbeLogIndex(logIndex)
+                .build();
+    }
+
     private static Stream<ModelManifest> selectCompleteModels(List<ModelManifest> models, List<ModelChunk> chunks) {
         Set<String> storedDigests = chunks.stream()
-                .filter(ModelChunk::hasSizeBytes)
+                .filter(chunk -> chunk.hasSizeBytes() || (chunk.hasMissingBytes() && chunk.getMissingBytes() == 0))
                 .map(ModelChunk::getDigest)
                 .collect(Collectors.toSet());
         return models.stream()
                 .filter(model ->
                         storedDigests.containsAll(Releases.getFileSizes(model).keySet()));
+    }
+
+    /** Confined to the replica's event loop. */
+    private final class MajorityWait {
+        private final CompletableFuture<Void> result = new CompletableFuture<>();
+        private final EventLoop eventLoop = replica.getEventLoop();
+        private final ModelManifest model;
+        private final long logIndex;
+        private final boolean reportsProgress;
+        private final Runnable onPoll;
+        private final Map<String, Long> minMissingBytesByNode = new HashMap<>();
+        private final Set<String> holderNames = new TreeSet<>();
+        private final Set<String> probedNames = new TreeSet<>();
+        private long deadlineMillis;
+
+        MajorityWait(ControllerState state, ModelManifest model, Runnable onPoll) {
+            this.model = model;
+            this.onPoll = onPoll;
+            logIndex = state.getStamp().getIndex();
+            reportsProgress = FeatureLevels.supportsResumableUploads(state.getSettings());
+            deadlineMillis = eventLoop.getTimeMillis()
+                    + STALL_TIMEOUT_MILLIS
+                    + (reportsProgress ? 0 : model.getSizeBytes() / MIN_BYTES_PER_MILLISECOND);
+        }
+
+        /** Each voter is probed at its own pace, so an unreachable one delays nothing. */
+        void pollVoters() {
+            if (result.isDone()) {
+                return;
+            }
+            onPoll.run();
+            List<String> voters = replica.getLogStatus().getVoterNames();
+            if (eventLoop.getTimeMillis() >= deadlineMillis) {
+                result.completeExceptionally(new ApiException(
+                        ErrorCode.UNAVAILABLE,
+                        "model '%s' was not registered: only %d of %d controllers stored it; check their disks and connections"
+                                .formatted(model.getName(), countHolders(voters), voters.size())));
+                return;
+            }
+            for (String name : voters) {
+                if (probedNames.add(name)) {
+                    probeVoter(name).thenAcceptAsync(missingBytes -> recordProbe(name, missingBytes), eventLoop);
+                }
+            }
+            eventLoop.schedule(POLL_PERIOD, this::pollVoters);
+        }
+
+        private CompletableFuture<Long> probeVoter(String name) {
+            if (!reportsProgress) {
+                return listCopies(name, List.of(model)).thenApply(held -> held.isEmpty() ? Long.MAX_VALUE : 0);
+            }
+            return nodes.sendRequests(name, ModelServices.NODE_MODELS, List.of(createModelProbe(model, logIndex)))
+                    .thenApply(chunks -> chunks.stream()
+                            .filter(ModelChunk::hasMissingBytes)
+                            .map(ModelChunk::getMissingBytes)
+                            .findFirst()
+                            .orElse(Long.MAX_VALUE));
+        }
+
+        private void recordProbe(String name, long missingBytes) {
+            probedNames.remove(name);
+            if (missingBytes < minMissingBytesByNode.getOrDefault(name, Long.MAX_VALUE)) {
+                minMissingBytesByNode.put(name, missingBytes);
+                deadlineMillis = Math.max(deadlineMillis, eventLoop.getTimeMillis() + STALL_TIMEOUT_MILLIS);
+            }
+            if (missingBytes == 0) {
+                holderNames.add(name);
+            } else {
+                holderNames.remove(name);
+            }
+            List<String> voters = replica.getLogStatus().getVoterNames();
+            if (2 * countHolders(voters) > voters.size()) {
+                result.complete(null);
+            }
+        }
+
+        private long countHolders(List<String> voters) {
+            return voters.stream().filter(holderNames::contains).count();
+        }
     }
 }

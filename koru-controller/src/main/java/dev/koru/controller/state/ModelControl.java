@@ -1,6 +1,7 @@
 package dev.koru.controller.state;
 
 import dev.koru.api.ApiException;
+import dev.koru.api.ErrorCode;
 import dev.koru.api.Labels;
 import dev.koru.api.Validation;
 import dev.koru.controller.migration.ControllerFeature;
@@ -12,6 +13,7 @@ import dev.koru.controller.proto.ModelRecord;
 import dev.koru.controller.proto.RegisterModel;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.SetBaseline;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.ModelManifest;
 import java.util.BitSet;
@@ -23,8 +25,10 @@ import java.util.function.UnaryOperator;
 
 /** Applies the commands of the model registry. */
 public final class ModelControl {
-    /** A further announcement displaces the oldest, whose registration then times out if it is still in progress. */
-    private static final int MAX_ANNOUNCED_COUNT = 16;
+    /** A further announcement displaces the oldest, whose upload then has to begin again. */
+    private static final int MAX_ANNOUNCED_COUNT = 256;
+
+    private static final int MAX_ANNOUNCED_COUNT_WITHOUT_WITHDRAWALS = 16;
 
     private ModelControl() {}
 
@@ -32,7 +36,10 @@ public final class ModelControl {
         ControllerState.Builder state = transaction.getState();
         Models.checkUniqueness(state, manifest);
         removeAnnouncement(state, manifest.getDigest());
-        if (state.getAnnouncedModelsCount() == MAX_ANNOUNCED_COUNT) {
+        int maxCount = FeatureLevels.supportsResumableUploads(state.getSettings())
+                ? MAX_ANNOUNCED_COUNT
+                : MAX_ANNOUNCED_COUNT_WITHOUT_WITHDRAWALS;
+        if (state.getAnnouncedModelsCount() == maxCount) {
             state.removeAnnouncedModels(0);
         }
         state.addAnnouncedModels(manifest);
@@ -46,6 +53,12 @@ public final class ModelControl {
         if (transaction.supports(ControllerFeature.DUPLICATE_RELEASE_CHECK)) {
             // The proposer's check misses a registration that is in progress.
             DuplicateReleases.checkFileOrder(state, command.getManifest());
+        }
+        if (command.getRequiresAnnouncement()
+                && Models.findKeptModel(state, digest).isEmpty()) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "the upload of model '" + command.getManifest().getName() + "' was withdrawn");
         }
         removeAnnouncement(state, digest);
         if (Models.findIndex(state, digest).isEmpty()) {
@@ -239,7 +252,7 @@ public final class ModelControl {
                 && !lineage.getRevokedDigestsList().contains(digest);
     }
 
-    private static void removeAnnouncement(ControllerState.Builder state, String digest) {
+    static void removeAnnouncement(ControllerState.Builder state, String digest) {
         Lists.findIndex(
                         state.getAnnouncedModelsList(),
                         manifest -> manifest.getDigest().equals(digest))

@@ -9,7 +9,9 @@ import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.ModelManifest;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 
 /** Queries on the model registry. */
 public final class Models {
@@ -86,9 +88,17 @@ public final class Models {
                         || model.getManifest().getDigest().equals(nameOrDigest));
     }
 
-    /** Returns whether a model of {@link #listStoredModels} has a file with {@code digest}. */
-    public static boolean hasStoredFile(ControllerStateOrBuilder state, String digest) {
+    /** Returns the announced or registered model with {@code digest}, if the controllers keep its files. */
+    public static Optional<ModelManifest> findKeptModel(ControllerStateOrBuilder state, String digest) {
+        return Stream.concat(state.getAnnouncedModelsList().stream(), listStoredModels(state).stream())
+                .filter(model -> model.getDigest().equals(digest))
+                .findFirst();
+    }
+
+    /** Returns false if no model of {@link #listStoredModels} can have a file with {@code digest}. It reads no listing file. */
+    public static boolean mayHaveFile(ControllerStateOrBuilder state, String digest) {
         return listStoredModels(state).stream()
-                .anyMatch(model -> Releases.getFileSizes(model).containsKey(digest));
+                .anyMatch(model -> Releases.hasListingFile(model)
+                        || Releases.getFileSizes(model).containsKey(digest));
     }
 }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.koru.cluster.NodeContext;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ModelRecord;
+import dev.koru.controller.replica.Replica;
 import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.protocol.wire.Stamp;
 import dev.koru.runtime.Environment;
 import dev.koru.transfer.ModelStore;
 import java.io.ByteArrayInputStream;
@@ -37,7 +39,8 @@ class ModelReplicatorTest {
                         node.directory(),
                         node.credentials()),
                 store,
-                node.environment().createEventLoop("replicator"));
+                node.environment().createEventLoop("replicator"),
+                new UploadTracker(new Replica(node, node.environment().createEventLoop("replica"))));
         ModelRecord.Builder model = ModelRecord.newBuilder()
                 .setManifest(ModelManifest.newBuilder()
                         .setName("v1")
@@ -46,6 +49,7 @@ class ModelReplicatorTest {
 
         for (boolean deleted : List.of(false, true, false)) {
             replicator.onState(ControllerState.newBuilder()
+                    .setStamp(Stamp.newBuilder().setGeneration(1))
                     .addModels(model.setDeleted(deleted))
                     .build());
             cluster.runSeconds(1);

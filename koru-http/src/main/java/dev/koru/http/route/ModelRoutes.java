@@ -2,18 +2,24 @@ package dev.koru.http.route;
 
 import dev.koru.api.endpoint.ModelEndpoints;
 import dev.koru.api.model.ModelApi;
+import dev.koru.api.model.UploadApi;
 
 /** Connects the {@link ModelEndpoints} to the {@link ModelApi}. */
 final class ModelRoutes {
     private ModelRoutes() {}
 
-    static void bindEndpoints(EndpointRouter router, ModelApi models, UploadHandlers uploads) {
+    static void bindEndpoints(EndpointRouter router, ModelApi models, UploadApi pending, UploadHandlers uploads) {
         router.bindList(ModelEndpoints.LIST_MODELS, call -> models.listModels(call.request()));
         router.bindList(ModelEndpoints.PREVIEW_BASELINE, call -> models.previewBaseline(call.name(), call.request()));
         router.bind(ModelEndpoints.LABEL_MODEL, call -> models.labelModel(call.context(), call.name(), call.request()));
         router.bind(
                 ModelEndpoints.DELETE_MODEL, call -> models.deleteModel(call.context(), call.name(), call.request()));
         router.bind(ModelEndpoints.REGISTER_MODEL, uploads::registerModel);
+        router.bindList(ModelEndpoints.BEGIN_UPLOAD, uploads::beginUpload);
+        router.bind(ModelEndpoints.WRITE_UPLOAD, uploads::writeUpload);
+        router.bind(ModelEndpoints.COMMIT_UPLOAD, call -> pending.commitUpload(call.context(), call.request()));
+        router.bindList(ModelEndpoints.LIST_UPLOADS, call -> pending.listUploads());
+        router.bindList(ModelEndpoints.CANCEL_UPLOAD, call -> pending.cancelUpload(call.context(), call.name()));
         router.bind(
                 ModelEndpoints.SET_BASELINE, call -> models.setBaseline(call.context(), call.name(), call.request()));
         router.bind(

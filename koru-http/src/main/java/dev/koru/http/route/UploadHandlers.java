@@ -10,13 +10,18 @@ import dev.koru.api.fleet.ImportOptions;
 import dev.koru.api.fleet.ImportPreview;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.metric.MetricSpec;
+import dev.koru.api.model.FileRange;
 import dev.koru.api.model.ModelInfo;
 import dev.koru.api.model.ModelRegistration;
 import dev.koru.api.model.ModelUpload;
+import dev.koru.api.model.UploadContent;
+import dev.koru.api.model.UploadResult;
 import dev.koru.api.report.HistorySummary;
 import dev.koru.http.ControllerCalls;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -54,7 +59,8 @@ final class UploadHandlers {
 
     /** Holds one chunk in memory at a time, whatever the size of the model. */
     CompletableFuture<ModelInfo> registerModel(ApiCall<ModelRegistration> call) throws IOException {
-        ModelUpload upload = ControllerCalls.awaitResult(controller.models().openUpload(call.request()));
+        ModelUpload upload = ControllerCalls.awaitResult(
+                controller.models().openUpload(call.request()), ControllerCalls.SLOW_TIMEOUT);
         try {
             copyContent(call.body(), upload, call.request().sizeBytes());
         } catch (IOException | RuntimeException e) {
@@ -62,6 +68,60 @@ final class UploadHandlers {
             throw e;
         }
         return upload.commit(call.context());
+    }
+
+    CompletableFuture<List<FileRange>> beginUpload(ApiCall<ModelRegistration> call) throws IOException {
+        int listingBytes = call.request().listingBytes();
+        byte[] listing = call.body().readNBytes(listingBytes + 1);
+        Validation.require(listing.length == listingBytes, "the body must have listing_bytes (" + listingBytes + ")");
+        return controller.uploads().beginUpload(call.context(), call.request(), listing);
+    }
+
+    /** The body is a sequence of file ranges, each after its header line. */
+    CompletableFuture<UploadResult> writeUpload(ApiCall<NoParameters> call) throws IOException {
+        Validation.requireDigest("name", call.name());
+        InputStream body = new BufferedInputStream(call.body());
+        try (UploadContent content = ControllerCalls.awaitResult(
+                controller.uploads().openContent(call.name()), ControllerCalls.SLOW_TIMEOUT)) {
+            for (String header = readHeader(body); !header.isEmpty(); header = readHeader(body)) {
+                FileRange range = FileRange.parseHeader(header);
+                UploadContent.Result result = copyRange(body, range, content);
+                if (result != UploadContent.Result.STORED) {
+                    // A client that is still sending would see a connection reset instead of this response.
+                    body.transferTo(OutputStream.nullOutputStream());
+                    return CompletableFuture.completedFuture(new UploadResult(
+                            false, result == UploadContent.Result.WRONG_DIGEST ? range.digest() : null));
+                }
+            }
+        }
+        return CompletableFuture.completedFuture(new UploadResult(true, null));
+    }
+
+    /** Returns the next line with its line feed, or the empty string at the end. */
+    private static String readHeader(InputStream body) throws IOException {
+        StringBuilder line = new StringBuilder();
+        int next = 0;
+        while (next != '\n' && line.length() < FileRange.MAX_HEADER_BYTES && (next = body.read()) >= 0) {
+            line.append((char) next);
+        }
+        return line.toString();
+    }
+
+    private static UploadContent.Result copyRange(InputStream body, FileRange range, UploadContent content)
+            throws IOException {
+        long copiedBytes = 0;
+        UploadContent.Result result;
+        do {
+            byte[] chunk = new byte[(int) Math.min(ModelUpload.MAX_CHUNK_BYTES, range.sizeBytes() - copiedBytes)];
+            Validation.require(
+                    body.readNBytes(chunk, 0, chunk.length) == chunk.length,
+                    "the body ends within the content of file " + range.digest());
+            result = ControllerCalls.awaitResult(
+                    content.writeChunk(range.digest(), range.offset() + copiedBytes, chunk),
+                    ControllerCalls.SLOW_TIMEOUT);
+            copiedBytes += chunk.length;
+        } while (result == UploadContent.Result.STORED && copiedBytes < range.sizeBytes());
+        return result;
     }
 
     private static InventoryImport readImport(ApiCall<ImportOptions> call) throws IOException {

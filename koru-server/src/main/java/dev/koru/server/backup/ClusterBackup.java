@@ -13,11 +13,14 @@ import dev.koru.controller.state.StateCodec;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.protocol.wire.ReleaseFile;
 import dev.koru.runtime.Disk;
 import dev.koru.transfer.DigestMismatchException;
+import dev.koru.transfer.Listings;
 import dev.koru.transfer.ModelStore;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -33,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
@@ -99,10 +103,15 @@ public record ClusterBackup(Path file, ControllerState state, boolean hasModels,
         Map<String, String> failuresByDigest = new HashMap<>();
         Map<String, String> failuresByModel = new LinkedHashMap<>();
         for (ModelManifest model : Models.listStoredModels(StateCodec.readState(new ByteArrayInputStream(state)))) {
-            for (String digest : Releases.getFileSizes(model).keySet()) {
-                if (writtenDigests.add(digest)) {
+            ByteArrayOutputStream listing = new ByteArrayOutputStream();
+            Optional<String> listingFailure = Releases.hasListingFile(model)
+                    ? downloadFile(client, model, model.getDigest(), listing)
+                    : Optional.empty();
+            listingFailure.ifPresent(failure -> failuresByDigest.put(model.getDigest(), failure));
+            for (String digest : listDigests(model, listing.toByteArray())) {
+                if (!failuresByDigest.containsKey(digest) && writtenDigests.add(digest)) {
                     archive.putNextEntry(new ZipEntry(MODEL_ENTRY_PREFIX + digest));
-                    downloadFile(client, model.getName(), digest, archive)
+                    downloadFile(client, model, digest, archive)
                             .ifPresent(failure -> failuresByDigest.put(digest, failure));
                 }
                 if (failuresByDigest.containsKey(digest)) {
@@ -161,19 +170,34 @@ public record ClusterBackup(Path file, ControllerState state, boolean hasModels,
                 if (missingModelNames.contains(model.getName())) {
                     continue;
                 }
-                for (String digest : Releases.getFileSizes(model).keySet()) {
-                    ZipEntry entry = archive.getEntry(MODEL_ENTRY_PREFIX + digest);
-                    if (entry == null) {
-                        throw new ZipException("it lacks file " + digest + " of model " + model.getName());
-                    }
-                    if (copiedDigests.add(digest)) {
-                        store.importModel(digest, archive.getInputStream(entry));
-                    }
-                }
+                copyFiles(archive, model, Releases.getFileSizes(model).keySet(), store, copiedDigests);
+                copyFiles(archive, model, Listings.readFileSizes(store, model).keySet(), store, copiedDigests);
             }
         } catch (DigestMismatchException | ZipException e) {
             throw ApiException.invalid(file + " is damaged: " + e.getMessage());
         }
+    }
+
+    private static void copyFiles(
+            ZipFile archive, ModelManifest model, Set<String> digests, ModelStore store, Set<String> copiedDigests)
+            throws IOException {
+        for (String digest : digests) {
+            ZipEntry entry = archive.getEntry(MODEL_ENTRY_PREFIX + digest);
+            if (entry == null) {
+                throw new ZipException("it lacks file " + digest + " of model " + model.getName());
+            }
+            if (copiedDigests.add(digest)) {
+                store.importModel(digest, archive.getInputStream(entry));
+            }
+        }
+    }
+
+    /** {@code listing} is empty unless the model has a listing file. */
+    private static List<String> listDigests(ModelManifest model, byte[] listing) {
+        return Stream.concat(
+                        Releases.getFileSizes(model).keySet().stream(),
+                        Releases.parseListing(listing).stream().map(ReleaseFile::getDigest))
+                .toList();
     }
 
     private static ControllerState readArchivedState(Path file) throws IOException {
@@ -204,7 +228,7 @@ public record ClusterBackup(Path file, ControllerState state, boolean hasModels,
 
     /** Returns the cause if the cluster has a majority and cannot supply the file intact. */
     private static Optional<String> downloadFile(
-            KoruClient client, String modelName, String digest, OutputStream target) throws IOException {
+            KoruClient client, ModelManifest model, String digest, OutputStream target) throws IOException {
         MessageDigest hasher = ModelDigests.createHasher();
         try {
             long offset = 0;
@@ -217,8 +241,8 @@ public record ClusterBackup(Path file, ControllerState state, boolean hasModels,
             } while (page.length > 0);
         } catch (ApiException e) {
             ControllerState current = readState(new ByteArrayInputStream(client.call(ClusterEndpoints.CREATE_BACKUP)));
-            if (!Models.hasStoredFile(current, digest)) {
-                throw new ModelDeletedException(modelName, e);
+            if (Models.getModel(current, model.getDigest()).getDeleted()) {
+                throw new ModelDeletedException(model.getName(), e);
             }
             return Optional.of(String.valueOf(e.getMessage()));
         }
