@@ -54,6 +54,11 @@ final class BaselineCheck {
         return checkLostRollback(state, command).thenCompose(checked -> checkConfirmation(state, command));
     }
 
+    /** Fails as {@link #checkAndSave} would with a confirmation. */
+    CompletableFuture<ModelChanges> previewChanges(ControllerState state, Command.Builder command) {
+        return checkLostRollback(state, command).thenCompose(checked -> findChanges(state, command));
+    }
+
     private CompletableFuture<Command.Builder> checkConfirmation(ControllerState state, Command.Builder command) {
         if (command.getConfirmed()) {
             return CompletableFuture.completedFuture(command);
@@ -94,7 +99,7 @@ final class BaselineCheck {
     }
 
     /** Fails with {@link ErrorCode#UNAVAILABLE} if robots get a model, and a partition has not told which they run. */
-    CompletableFuture<ModelChanges> findChanges(ControllerState before, Command.Builder command) {
+    private CompletableFuture<ModelChanges> findChanges(ControllerState before, Command.Builder command) {
         ControllerState after = Commands.applyCommand(before, command.build());
         Assignments assignments = DesiredStates.buildAssignments(after);
         BitSet assigned = Cohorts.subtract(findCohortsWithoutModel(before), findCohortsWithoutModel(after));

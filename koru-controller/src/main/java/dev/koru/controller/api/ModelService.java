@@ -70,7 +70,7 @@ public final class ModelService implements ModelApi {
     @Override
     public CompletableFuture<List<ModelChange>> previewBaseline(String model, BaselineRequest request) {
         return requests.readState()
-                .thenCompose(state -> baselines.findChanges(
+                .thenCompose(state -> baselines.previewChanges(
                         state,
                         Commands.createCommand(Commands.SYSTEM_ACTOR)
                                 .setSetBaseline(createBaseline(state, model, request))))

@@ -41,21 +41,32 @@ public final class CanaryRollbacks {
         BitSet lacking = Cohorts.subtract(
                 Lineages.findCohorts(state.getLineages(), lineage -> LostPromotions.lacksPromotion(lineage, digest)),
                 revoking);
-        return isRolledBack && !lacking.intersects(reportingCohorts) && !ReportedPromotions.hasModel(state, digest)
-                ? lacking
+        // A robot that missed the rollback still reports the promotion that it undid.
+        BitSet promoted = Cohorts.subtract(ReportedPromotions.findCohorts(state, digest), revoking);
+        if (!isRolledBack || lacking.intersects(reportingCohorts) || !promoted.isEmpty()) {
+            return new BitSet();
+        }
+        return Cohorts.unite(
+                lacking, Cohorts.subtract(findFirstAssignments(state, digest), Cohorts.unite(revoking, reportingCohorts)));
+    }
+
+    /** Returns the cohorts with robots and without any history, unless {@code digest} is in the history of another one. */
+    private static BitSet findFirstAssignments(ControllerState state, String digest) {
+        return Fallbacks.findOccupied(state, lineage -> Lineages.hasModel(lineage, digest)).isEmpty()
+                ? Fallbacks.findOccupied(state, lineage -> lineage.getPromotionsCount() == 0)
                 : new BitSet();
     }
 
     /**
      * Returns {@code view} with further revocations, for each cohort whose baseline has declared the lost promotion of a model that
-     * {@code view} has rolled back and assigns nowhere. A later view, or a reported promotion, shows a retry and prevents that.
+     * {@code view} has rolled back and assigns nowhere. A later view or reported promotion shows a retry, and prevents that.
      */
     static ViewUpdate extendRevocations(ControllerState state, ViewUpdate view) {
         if (RecoveredRevocations.containsLaterStamp(state.getRevocations(), view.getStamp())) {
             return view;
         }
         Set<String> rejectedDigests = listRejectedDigests(view.getAssignments());
-        rejectedDigests.removeIf(digest -> ReportedPromotions.hasModel(state, digest));
+        rejectedDigests.removeIf(digest -> ReportedPromotions.hasModelAfter(state, digest, view.getStamp()));
         BitSet declared = Lineages.findCohorts(
                 state.getLineages(),
                 lineage -> Lineages.findKnownGood(lineage)

@@ -1,5 +1,6 @@
 package dev.koru.controller.state;
 
+import java.util.stream.Stream;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
@@ -67,9 +68,16 @@ public final class ReportedPromotions {
         return report.getDigest().equals(digest) && rolloutIds.contains(report.getRolloutId());
     }
 
-    static boolean hasModel(ControllerStateOrBuilder state, String digest) {
-        return state.getReportedPromotionsMap().values().stream()
-                .anyMatch(report -> report.getDigest().equals(digest));
+    /** Returns the cohorts in which a promotion of {@code digest} was reported. */
+    static BitSet findCohorts(ControllerStateOrBuilder state, String digest) {
+        return Cohorts.toSet(StableIds.findCohortIds(
+                state.getInventory().getTable(),
+                streamReports(state, digest).map(PromotionReport::getStableCohortId).toList()));
+    }
+
+    /** Returns whether {@code digest} was reported as a known-good model at a later stamp than {@code stamp}. */
+    static boolean hasModelAfter(ControllerStateOrBuilder state, String digest, Stamp stamp) {
+        return streamReports(state, digest).anyMatch(report -> Stamps.isOlder(stamp, report.getStamp()));
     }
 
     /** Returns the cohorts that had the model of the rollback {@code order} from another rollout, after the order was issued. */
@@ -81,9 +89,7 @@ public final class ReportedPromotions {
         boolean precedesView = state.getRecoveredOrderIdsList().contains(order.getOrderId());
         return Cohorts.toSet(StableIds.findCohortIds(
                 state.getInventory().getTable(),
-                state.getReportedPromotionsMap().values().stream()
-                        .filter(report -> report.getDigest().equals(order.getDigest())
-                                && report.getRolloutId() != order.getRolloutId()
+                streamReports(state, order.getDigest()).filter(report -> report.getRolloutId() != order.getRolloutId()
                                 && (precedesView || followsOrder(report.getStamp(), order)))
                         .map(PromotionReport::getStableCohortId)
                         .toList()));
@@ -101,6 +107,10 @@ public final class ReportedPromotions {
         return requested.intersects(retried)
                 ? RollbackScope.replaceCohorts(rollback, Cohorts.toList(Cohorts.subtract(requested, retried)))
                 : Optional.of(rollback);
+    }
+
+    private static Stream<PromotionReport> streamReports(ControllerStateOrBuilder state, String digest) {
+        return state.getReportedPromotionsMap().values().stream().filter(report -> report.getDigest().equals(digest));
     }
 
     private static boolean followsOrder(Stamp stamp, RevertOrder order) {
