@@ -8,9 +8,20 @@
 
 **Fix.** A recall skips revoked fallbacks. If none remains it stops the robots, so it needs `--confirm`, and the refusal names the alternative.
 
-**What no fix can change.** A *rollback* of v2 still returns to v1, and now pages. The cohort has two models, and both were rolled back, so each of the three outcomes breaks a promise: keeping v2 leaves a harmful model on the fleet, stopping lets a false alarm halt the fleet, and v1 was rolled back. The log cannot tell a downgrade that was withdrawn because v1 is harmful from one that was withdrawn because v2 looked good again. v1 is the only outcome that undoes the decision which the rollback names. For the same reason, a downgrade that was only a candidate leaves its model's earlier promotion standing, and a rollback omits a cohort without any fallback: its robots can only keep the model or stop, and a confirmed recall chooses the latter.
+**A rollback of v2 still returned to v1**, with a page. The cohort has two models, and both were rolled back, so each outcome costs something:
 
-**Test.** `RollbackControlTest.rolledBackModelDoesNotReturnWhenTheLastOtherOneIsRecalled` and `rollbackPagesIfTheOnlyOtherModelWasRolledBack`; `OperatorHistoryTest`.
-`RevertKnownIssuesTest.rollbackDoesNotReturnToARolledBackDowngrade` is the expected failure.
+| Outcome | Cost |
+|---|---|
+| Return to v1, as up to level 6 | A rolled-back model runs again without a retry or a gate, even by an automatic decision |
+| Stop the robots | A false alarm halts the fleet |
+| **Keep v2, and refuse** | v2 is neither watched nor revertible, like any model without a fallback |
 
-**Cost.** Needs feature level 4. For the time before the decision is saved, see [recall-order-starts-revoked-fallback](recall-order-starts-revoked-fallback.md).
+**Second fix.** A revoked model leaves the history. The rollback of the promoted downgrade pages that v2 has no fallback, so the operator learns it
+before any harm, and can retry v1 or roll out another model. A confirmed recall still stops the robots. The same holds for a downgrade that a later promotion had
+superseded, for a history that a baseline resumes, and for a state at its upgrade. A downgrade that was only a candidate revokes nothing, and leaves the earlier promotion standing.
+
+**Test.** `RollbackControlTest`, `ClearedHistoriesTest.baselineResumesNoRolledBackDowngrade`, `OperatorHistoryTest` and `RevokedModelTest`. The expected failure
+had demanded that the robots run neither model, which only a stop satisfies. Its replacement demands the refusal, and that no robot switches or stops.
+
+**Cost.** Log rules of levels 4 and 7. The second fix undoes [an earlier one](restore-drops-last-fallback.md): after a restore, the returned rollback of a downgrade removes its fallback even if it was
+only a candidate, because its promotion may be lost. For the time before a recall is saved, see [recall-order-starts-revoked-fallback](recall-order-starts-revoked-fallback.md).

@@ -1,5 +1,8 @@
 package dev.koru.controller.state;
 
+import dev.koru.controller.proto.ControllerStateOrBuilder;
+import dev.koru.controller.migration.ControllerFeature;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.controller.proto.Lineage;
 import java.util.List;
 import java.util.function.Predicate;
@@ -72,10 +75,12 @@ final class ClearedHistories {
 
     /**
      * Returns {@code resumed} with the revoked baseline that began the history of {@code cleared}, if its promotion has no other
-     * fallback. The rollback of a downgrade keeps that model too, so that the promotion can be rolled back.
+     * fallback. This rule ends with {@link RevokedFallbacks}.
      */
-    static Lineage keepLastFallback(Lineage cleared, Lineage resumed) {
-        if (cleared.getClearedPromotionsCount() == 0
+    static Lineage keepLastFallback(ControllerStateOrBuilder state, Lineage cleared, Lineage resumed) {
+        if (!ControllerFeature.RESUMED_HISTORIES.isSupportedBy(state)
+                || FeatureLevels.supportsRevokedFallbackRemoval(state.getSettings())
+                || cleared.getClearedPromotionsCount() == 0
                 || Lineages.getPromotingRolloutId(resumed) == 0
                 || !Lineages.listFallbacks(resumed).isEmpty()) {
             return resumed;

@@ -75,6 +75,7 @@ public final class Commands {
         if (transaction.supports(ControllerFeature.SIGNING_KEY_REVOCATION)) {
             SigningKeys.pauseRollouts(transaction);
         }
+        RevokedFallbacks.removeFromState(state, transaction);
         AuditLog.appendRecord(transaction.getState(), command);
         return transaction.getState().build();
     }

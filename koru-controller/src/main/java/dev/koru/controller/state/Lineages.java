@@ -85,10 +85,11 @@ public final class Lineages {
 
     /** Returns the cohorts that have the promotion of {@code rolloutId}, including later cohorts that inherited it. */
     public static BitSet findPromotedCohorts(LineageTable table, long rolloutId) {
-        return findCohorts(
-                table,
-                lineage -> lineage.getPromotionsList().stream()
-                        .anyMatch(promotion -> promotion.getRolloutId() == rolloutId));
+        return findCohorts(table, lineage -> hasPromotion(lineage, rolloutId));
+    }
+
+    static boolean hasPromotion(Lineage lineage, long rolloutId) {
+        return lineage.getPromotionsList().stream().anyMatch(promotion -> promotion.getRolloutId() == rolloutId);
     }
 
     public static Lineage promoteModel(Lineage lineage, String digest, long rolloutId) {
@@ -158,9 +159,16 @@ public final class Lineages {
                                 lineage.getPromotionsList(), promotion -> promotion.getRolloutId() == rolloutId));
         Lineage withdrawn = removeFallbacks(
                 remainder.setWithdrawnRolloutId(rolloutId).build(),
-                promotion -> promotion.getDigest().equals(digest)
-                        && (promotion.getRolloutId() == 0 || earlierRolloutIds.contains(promotion.getRolloutId())));
+                promotion -> promotion.getDigest().equals(digest) && isEarlier(promotion, earlierRolloutIds));
         return demoted || !hasModel(withdrawn, digest) ? addRevocation(withdrawn, digest) : withdrawn;
+    }
+
+    /** Revokes the model unless it is the known-good one, or a rollout after {@code earlierRolloutIds} has promoted it. */
+    static Lineage revokeEarlierModel(Lineage lineage, String digest, Set<Long> earlierRolloutIds) {
+        boolean stands = isKnownGood(lineage, digest)
+                || lineage.getPromotionsList().stream()
+                        .anyMatch(promotion -> promotion.getDigest().equals(digest) && !isEarlier(promotion, earlierRolloutIds));
+        return stands ? lineage : revokeModel(lineage, digest);
     }
 
     static Lineage addRevocation(Lineage lineage, String digest) {
@@ -193,6 +201,10 @@ public final class Lineages {
             changed.addCohortLineageIndexes(indexMapping[key]);
         }
         state.setLineages(changed.addAllLineages(newIndexes.keySet()));
+    }
+
+    private static boolean isEarlier(Lineage.Promotion promotion, Set<Long> earlierRolloutIds) {
+        return promotion.getRolloutId() == 0 || earlierRolloutIds.contains(promotion.getRolloutId());
     }
 
     /** Keeps the oldest model and the last fallback, because without them a later rollback would be refused. */

@@ -220,12 +220,7 @@ public final class ModelControl {
     }
 
     private static void resumeHistories(Transaction transaction, BitSet cohortIds, UnaryOperator<Lineage> resume) {
-        Lineages.changeCohorts(transaction.getState(), cohortIds::get, lineage -> {
-            Lineage resumed = resume.apply(lineage);
-            return transaction.supports(ControllerFeature.RESUMED_HISTORIES)
-                    ? ClearedHistories.keepLastFallback(lineage, resumed)
-                    : resumed;
-        });
+        Lineages.changeCohorts(transaction.getState(), cohortIds::get, lineage -> ClearedHistories.keepLastFallback(transaction.getState(), lineage, resume.apply(lineage)));
     }
 
     /** Returns the cohorts whose history had {@code digest} before a restore, or may have got it in a lost promotion. */

@@ -1,5 +1,7 @@
 package dev.koru.controller.state;
 
+import dev.koru.controller.proto.Lineage;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.api.ApiException;
 import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.ControllerState;
@@ -142,10 +144,15 @@ final class RollbackControl {
                 .limit(index)
                 .map(RolloutRecord::getId)
                 .collect(Collectors.toSet());
-        Lineages.changeCohorts(
-                transaction.getState(),
-                cohortIds::get,
-                lineage -> Lineages.withdrawRollout(lineage, rollout.getId(), digest, earlierRolloutIds));
+        ControllerState.Builder state = transaction.getState();
+        Lineages.changeCohorts(state, cohortIds::get, lineage -> {
+            Lineage withdrawn = Lineages.withdrawRollout(lineage, rollout.getId(), digest, earlierRolloutIds);
+            if (FeatureLevels.supportsRevokedFallbackRemoval(state.getSettings())
+                    && Lineages.hasPromotion(lineage, rollout.getId())) {
+                withdrawn = Lineages.revokeEarlierModel(withdrawn, digest, earlierRolloutIds);
+            }
+            return RevokedFallbacks.removeFromLineage(state, withdrawn);
+        });
         ModelControl.clearDefault(transaction.getState(), digest);
         transaction.saveDecision(index, rollout, kind, cohortIds);
     }

@@ -74,12 +74,7 @@ final class RolloutReconciler {
         ControllerState.Builder resumed = transaction.getState().clone();
         boolean isRestore = resumed.getStamp().getGeneration()
                 != transaction.getPreviousState().getStamp().getGeneration();
-        Lineages.changeAllCohorts(resumed, lineage -> {
-            Lineage lastKnown = ClearedHistories.getLastKnownLineage(lineage);
-            return transaction.supports(ControllerFeature.RESUMED_HISTORIES)
-                    ? ClearedHistories.keepLastFallback(lineage, lastKnown)
-                    : lastKnown;
-        });
+        Lineages.changeAllCohorts(resumed, lineage -> ClearedHistories.keepLastFallback(resumed, lineage, ClearedHistories.getLastKnownLineage(lineage)));
         return (isRestore || transaction.supports(ControllerFeature.RESUMABLE_ROLLOUTS))
                 && !Rollouts.getRevertibleCohorts(resumed, rollout).isEmpty();
     }

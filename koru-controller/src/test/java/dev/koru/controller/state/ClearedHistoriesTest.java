@@ -1,5 +1,6 @@
 package dev.koru.controller.state;
 
+import dev.koru.protocol.FeatureLevels;
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClearedHistoriesTest {
-    private final StateFixture fixture = new StateFixture();
+    private StateFixture fixture = new StateFixture();
 
     @Test
     void baselineResumesTheHistoryWithoutItsRevokedModels() {
@@ -165,7 +166,8 @@ class ClearedHistoriesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void returnedOrderOfADowngradeKeepsTheLastFallbackAndTheWatch(boolean rolloutErased) {
+    void returnedOrderOfADowngradeKeepsTheLastFallbackAndTheWatchBeforeTheUpgrade(boolean rolloutErased) {
+        fixture = new StateFixture(FeatureLevels.SIXTH);
         promoteWatchedModel("second", "v2");
         ControllerState earlierState = fixture.getState();
         fixture.startRollout("downgrade", "v1", false);
@@ -181,7 +183,8 @@ class ClearedHistoriesTest {
     }
 
     @Test
-    void baselineKeepsTheRevokedLastFallbackOfTheBackup() {
+    void baselineKeepsTheRevokedLastFallbackOfTheBackupBeforeTheUpgrade() {
+        fixture = new StateFixture(FeatureLevels.SIXTH);
         fixture.promoteModel("second", "v2");
         fixture.promoteModel("downgrade", "v1");
         fixture.rollBack("downgrade");
@@ -196,7 +199,8 @@ class ClearedHistoriesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void cohortThatIsImportedBeforeTheBaselineKeepsTheRevokedLastFallback(boolean hasSecondRestore) {
+    void cohortThatIsImportedBeforeTheBaselineKeepsTheRevokedLastFallbackBeforeTheUpgrade(boolean hasSecondRestore) {
+        fixture = new StateFixture(FeatureLevels.SIXTH);
         fixture.promoteModel("second", "v2");
         fixture.promoteModel("downgrade", "v1");
         fixture.rollBack("downgrade");
@@ -210,6 +214,25 @@ class ClearedHistoriesTest {
         fixture.rollBack("second");
 
         assertThat(fixture.formatDesiredModels()).isEqualTo("v1 v1 v1 v1 v1 v1 - - v1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void baselineResumesNoRolledBackDowngrade(boolean rollbackLost) {
+        fixture.promoteModel("second", "v2");
+        fixture.promoteModel("downgrade", "v1");
+        RevertOrder order = createOrder("downgrade");
+        if (!rollbackLost) {
+            saveOrder(order);
+        }
+        restoreBackup(fixture.getState());
+        saveOrder(order);
+        fixture.addSite("c", "pick");
+
+        fixture.setBaseline("v2", 0, 1, 2, 3, 4, 5, 8);
+
+        assertThat(fixture.formatSlots(0)).isEqualTo("- v2 []");
+        assertThat(fixture.formatSlots(8)).isEqualTo("- v2 []");
     }
 
     @Test

@@ -32,14 +32,6 @@ class FallbacksTest {
     }
 
     @Test
-    void rolledBackDowngradeIsRevokedButStaysTheFallback() {
-        fixture.promoteModel("downgrade", "v1");
-        fixture.rollBack("downgrade");
-        assertThat(fixture.formatSlots(0)).isEqualTo("- v2 [v1]");
-        assertThat(fixture.getDesiredState(0).getRevokedDigestsList()).containsExactly("v1");
-    }
-
-    @Test
     void directiveNamesNextFallbackOnceThePreviousIsRevoked() {
         fixture.promoteModel("third", "v3");
         assertThat(fixture.formatSlots(0)).isEqualTo("- v3 [v2, v1]");

@@ -91,7 +91,6 @@ final class ReferenceFleet {
         void resumeHistory(String model, @Nullable Release interrupted, boolean isMember) {
             boolean isPromotion =
                     interrupted != null && isMember && !getLastKnownGood().equals(model);
-            Optional<Entry> revokedBaseline = findRevokedBaseline();
             boolean known = !isPromotion && listLastKnownModels().contains(model);
             history = new ArrayList<>(listLastKnownEntries().stream()
                     .dropWhile(entry -> known && !entry.model.equals(model))
@@ -102,15 +101,6 @@ final class ReferenceFleet {
             if (!known) {
                 pushEntry(new Entry(model, history.isEmpty() && !isPromotion ? null : interrupted));
             }
-            if (listModels().size() == 1 && history.get(0).release != null) {
-                revokedBaseline.ifPresent(history::add);
-            }
-        }
-
-        Optional<Entry> findRevokedBaseline() {
-            return cleared.stream()
-                    .reduce((newer, older) -> older)
-                    .filter(oldest -> oldest.release == null && revoked.contains(oldest.model));
         }
 
         String getKnownGood() {
@@ -126,7 +116,7 @@ final class ReferenceFleet {
         }
 
         boolean canRevertAfterBaseline(Release release) {
-            return listLastKnownModels().size() > (findRevokedBaseline().isPresent() ? 0 : 1)
+            return listLastKnownModels().size() > 1
                     && listLastKnownEntries().get(0).release == release;
         }
 
@@ -338,8 +328,8 @@ final class ReferenceFleet {
                 cohort.cleared.removeIf(entry -> entry.release == release);
                 return;
             }
-            if (cohort.canRevert(release)) {
-                cohort.returnToFallback();
+            boolean wasPromoted = cohort.history.stream().anyMatch(entry -> entry.release == release);
+            if (cohort.canRevert(release)) { cohort.returnToFallback();
                 cohort.revoked.add(release.model);
             }
             cohort.history.removeIf(entry -> entry.release == release);
@@ -351,7 +341,10 @@ final class ReferenceFleet {
             if (remaining.stream().map(Entry::model).distinct().count() > 1) {
                 cohort.history = remaining;
             }
-            if (!cohort.listModels().contains(release.model)) {
+            boolean stands = cohort.getKnownGood().equals(release.model)
+                    || cohort.history.stream().anyMatch(entry -> entry.model.equals(release.model)
+                            && (!wasPromoted || releases.indexOf(entry.release) > releases.indexOf(release)));
+            if (!stands) {
                 cohort.revoked.add(release.model);
             }
         });
@@ -398,8 +391,6 @@ final class ReferenceFleet {
                 countRobots(id) > 0 && cohorts.get(id).listLastKnownModels().contains(model))) {
             List<Entry> others = cohorts.get(cohortId).listLastKnownEntries().stream()
                     .filter(entry -> !entry.model.equals(model))
-                    .dropWhile(entry -> cohorts.get(cohortId).getKnownGood().equals(model)
-                            && cohorts.get(cohortId).revoked.contains(entry.model))
                     .toList();
             if (!confirmed
                     && (others.isEmpty()
@@ -412,13 +403,6 @@ final class ReferenceFleet {
             }
         }
         recalled.add(model);
-        cohorts.stream().filter(cohort -> cohort.getKnownGood().equals(model)).forEach(cohort -> {
-            List<String> skipped = cohort.listModels().stream()
-                    .skip(1)
-                    .takeWhile(cohort.revoked::contains)
-                    .toList();
-            cohort.history.removeIf(entry -> skipped.contains(entry.model));
-        });
         releases.stream()
                 .filter(release -> release.model.equals(model) && release.state != RolloutState.ROLLED_BACK)
                 .forEach(release -> {
@@ -659,6 +643,7 @@ final class ReferenceFleet {
         cohortIds.stream()
                 .map(cohorts::get)
                 .forEach(change.andThen(cohort -> cohort.revoked.remove(cohort.getKnownGood())));
+        cohorts.forEach(cohort -> cohort.history.removeIf(entry -> cohort.revoked.contains(entry.model)));
         for (Release release : releases) {
             if (release.state.isActive()) {
                 release.excludeCohorts(selectCohorts(cohortId -> List.of("", release.model)

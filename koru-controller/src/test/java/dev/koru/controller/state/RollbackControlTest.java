@@ -1,5 +1,6 @@
 package dev.koru.controller.state;
 
+import dev.koru.protocol.FeatureLevels;
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,29 +37,78 @@ class RollbackControlTest {
         assertThat(fixture.formatDesiredModels()).isEqualTo("v1 v1 v1 v1 v1 v1 v1 v1");
     }
 
-    @Test
-    void rolledBackModelDoesNotReturnWhenTheLastOtherOneIsRecalled() {
-        rollBackPromotedDowngrade();
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureLevels.SIXTH, FeatureLevels.SEVENTH})
+    void rolledBackModelDoesNotReturnWhenTheLastOtherOneIsRecalled(int featureLevel) {
+        StateFixture cluster = rollBackPromotedDowngrade(featureLevel);
 
         assertFails(
-                ErrorCode.CONFLICT,
-                "no other model than a rolled-back one",
-                () -> fixture.applyCommand(command -> command.setRecallModel("v2")));
-        fixture.recallModel("v2");
+                ErrorCode.CONFLICT, "no other model", () -> cluster.applyCommand(command -> command.setRecallModel("v2")));
+        cluster.recallModel("v2");
 
-        assertThat(fixture.formatSlots(0)).isEqualTo("- - []");
-        assertThat(fixture.getDesiredState(0).getRevokedDigestsList()).containsExactly("v1", "v2");
+        assertThat(cluster.formatSlots(0)).isEqualTo("- - []");
+        assertThat(cluster.getDesiredState(0).getRevokedDigestsList()).containsExactly("v1", "v2");
     }
 
     @Test
-    void rollbackPagesIfTheOnlyOtherModelWasRolledBack() {
-        rollBackPromotedDowngrade();
+    void rollbackDoesNotReturnToARolledBackDowngrade() {
+        StateFixture cluster = rollBackPromotedDowngrade(FeatureLevels.SEVENTH);
+        assertThat(cluster.getLastDecision().getReason()).contains("6 robots", "no further model to roll back to");
 
-        fixture.rollBack("release");
+        assertFails(ErrorCode.CONFLICT, "no fallback", () -> cluster.rollBack("release"));
 
-        assertThat(fixture.formatSlots(0)).isEqualTo("- v1 []");
-        assertThat(fixture.getLastDecision().getKind()).isEqualTo(DecisionRecord.Kind.PAGE);
-        assertThat(fixture.getLastDecision().getReason()).contains("6 robots", "a model that was rolled back");
+        assertThat(cluster.formatSlots(0)).isEqualTo("- v2 []");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rolledBackDowngradeIsNotKeptAsTheOldestModel(boolean superseded) {
+        fixture.promoteModel("second", "v2");
+        if (superseded) {
+            fixture.promoteModel("downgrade", "v1");
+        }
+        fixture.promoteModel("third", "v3");
+        if (!superseded) {
+            fixture.promoteModel("downgrade", "v1");
+        }
+
+        fixture.rollBack("downgrade");
+
+        assertThat(fixture.formatSlots(0)).isEqualTo("- v3 [v2]");
+        assertThat(fixture.getDesiredState(0).getRevokedDigestsList()).containsExactly("v1");
+    }
+
+    @Test
+    void retryReturnsToARolledBackDowngrade() {
+        StateFixture cluster = rollBackPromotedDowngrade(FeatureLevels.SEVENTH);
+
+        cluster.startRollout("retry", "v1", true);
+        for (int stage = 0; stage < 3; stage++) {
+            cluster.advanceRollout("retry");
+        }
+
+        assertThat(cluster.formatSlots(0)).isEqualTo("- v1 [v2]");
+    }
+
+    @Test
+    void upgradeRemovesARevokedFallback() {
+        StateFixture cluster = rollBackPromotedDowngrade(FeatureLevels.SIXTH);
+        assertThat(cluster.formatSlots(0)).isEqualTo("- v2 [v1]");
+
+        cluster.setState(Commands.applyCommand(cluster.getState(), Commands.createUpgrade(FeatureLevels.SEVENTH)));
+
+        assertThat(cluster.formatSlots(0)).isEqualTo("- v2 []");
+    }
+
+    @Test
+    void rollbackReturnsToARevokedFallbackAndPagesBeforeTheUpgrade() {
+        StateFixture cluster = rollBackPromotedDowngrade(FeatureLevels.SIXTH);
+
+        cluster.rollBack("release");
+
+        assertThat(cluster.formatSlots(0)).isEqualTo("- v1 []");
+        assertThat(cluster.getLastDecision().getKind()).isEqualTo(DecisionRecord.Kind.PAGE);
+        assertThat(cluster.getLastDecision().getReason()).contains("6 robots", "a model that was rolled back");
     }
 
     @Test
@@ -126,11 +176,12 @@ class RollbackControlTest {
                 () -> fixture.startRollout("again", "v1", false, List.of(List.of(0))));
     }
 
-    private void rollBackPromotedDowngrade() {
-        fixture.promoteModel("release", "v2");
-        fixture.promoteModel("downgrade", "v1");
-        fixture.rollBack("downgrade");
-        assertThat(fixture.formatSlots(0)).isEqualTo("- v2 [v1]");
+    private static StateFixture rollBackPromotedDowngrade(int featureLevel) {
+        StateFixture cluster = new StateFixture(featureLevel);
+        cluster.promoteModel("release", "v2");
+        cluster.promoteModel("downgrade", "v1");
+        cluster.rollBack("downgrade");
+        return cluster;
     }
 
     private List<String> formatWithdrawals() {
