@@ -13,5 +13,12 @@ rejected: each rollback would reach the whole fleet, and cohort rollbacks would 
 
 **Cost.** A new field, from feature level 3.
 
-**Remains.** A robot that has the same model from a third cohort leaves it too, and stops until it has one of its new cohort if it stores none. The robot's own former cohort would not suffice, because it may
-have been moved twice while offline. A list for each robot was not tried. `RevertKnownIssuesTest.movedRobotIgnoresTheRollbackOfAnotherRobotsFormerCohort` is the expected failure.
+**A second bug.** A robot that had the same model from a third cohort left it too, and stopped until it had one of its new cohort.
+
+| Option | Why not, or why |
+|---|---|
+| The agent compares the cohort from which it has the model | Misses the second cohort of a robot that was moved twice while offline, and needs a new agent |
+| The view lists each robot's revocations | Every moved canary of every rolled-back rollout, for ever, and few cohorts would share a state |
+| **The view lists the exempt robots, and the gateway applies that** | Empty unless a cohort's robots come from cohorts that disagree on a promoted model. Works with agents of 9eedafde |
+
+It needs level 7, because an earlier gateway would pass the lists to the robots. `RevokedModelTest` covers it.

@@ -93,7 +93,8 @@ final class CohortState {
     /** Returns whether a robot that follows {@code earlier} must now leave its model. */
     private boolean withdrawsTarget(CohortState earlier) {
         DesiredState before = earlier.masked;
-        if (!before.getFormerRevokedModelIdsList().containsAll(masked.getFormerRevokedModelIdsList())) {
+        if (!before.getFormerRevokedModelIdsList().containsAll(masked.getFormerRevokedModelIdsList())
+                || !masked.getRevocationExemptionsList().containsAll(before.getRevocationExemptionsList())) {
             return true;
         }
         String digest = getTargetDigest(before);

@@ -1,5 +1,6 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.ClusterAddresses;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.DirectiveUpdate;
@@ -58,7 +59,8 @@ final class DirectiveTracker {
     /** An agent that ignores orders gets the masked state. That keeps its own stamp, so it cannot stop a later rollout. */
     Directive createDirective(FleetView view, FleetView.Placement robot) {
         CohortState state = view.getState(robot.cohortId());
-        return view.createDirective(robot.cohortId(), obeysOrders ? state.getSaved() : state.getMasked());
+        DesiredState desired = obeysOrders ? state.getSaved() : state.getMasked();
+        return view.createDirective(robot.cohortId(), RevocationExemptions.applyToRobot(desired, robot.robotId()));
     }
 
     /**

@@ -98,6 +98,11 @@ final class FleetView {
                         clusterView.fleet().getCohorts(cohortId).getSiteId()));
     }
 
+    /** Returns {@link RobotIds#ABSENT} for an unknown robot. */
+    int findRobotId(String name) {
+        return robotIds.findId(name);
+    }
+
     /** Returns the cohort of a robot, even of a revoked one, or the last cohort of a retired one. */
     OptionalInt findLastCohortId(String name) {
         int robotId = robotIds.findId(name);

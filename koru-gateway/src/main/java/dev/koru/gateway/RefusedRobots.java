@@ -40,7 +40,8 @@ final class RefusedRobots {
                 && state.getOrders().isEmpty()) {
             return Optional.empty();
         }
-        return Optional.of(view.createDirective(cohortId.getAsInt(), selectRevocations(state.getMasked())));
+        DesiredState desired = RevocationExemptions.applyToRobot(state.getMasked(), view.findRobotId(robotName));
+        return Optional.of(view.createDirective(cohortId.getAsInt(), selectRevocations(desired)));
     }
 
     private static DesiredState selectRevocations(DesiredState desired) {

@@ -50,39 +50,6 @@ class RevertKnownIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void rollbackDoesNotReturnToARolledBackDowngrade() {
-        promoteRollout("downgrade", VirtualModel.INSTALLED, Selector.ALL);
-        assertThat(robot.isRunning(VirtualModel.INSTALLED.getDigest())).isTrue();
-        rollBack("downgrade", null);
-        assertThat(robot.isRunning(model.getDigest())).isTrue();
-
-        rollBack(model.getName(), null);
-
-        assertThat(robot.isRunning(model.getDigest())).isFalse();
-        assertAll(() ->
-                assertThat(robot.isRunning(VirtualModel.INSTALLED.getDigest())).isFalse());
-    }
-
-    /** Site 2 has none of the three latest models. Only site 1, from which robot-4 comes, has rolled one back. */
-    @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void movedRobotIgnoresTheRollbackOfAnotherRobotsFormerCohort() {
-        for (int number = 2; number <= 4; number++) {
-            fleet.operator().registerModel(new VirtualModel(number));
-            promoteRollout("release-" + number, new VirtualModel(number), selectSites("site-0", "site-1"));
-        }
-        rollBack("release-4", selectSites("site-1"));
-        moveRobot("robot-4", "site-2");
-        assertThat(robot.isRunning(new VirtualModel(4).getDigest())).isTrue();
-
-        moveRobot("robot-0", "site-2");
-
-        assertThat(robot.isRunning(model.getDigest())).isTrue();
-        assertAll(() -> assertThat(robot.hasStopped()).isFalse());
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void rollbackAfterARebuildAwaitsAnOfflineRobotThatAlsoRunsACache() throws IOException {
         Settings settings = new Settings(
                 null, null, null, null, List.of(new SiteCacheAddress("robot-0", "robot-0:7400")), null, null);
@@ -91,42 +58,14 @@ class RevertKnownIssuesTest {
         fleet.cluster().restoreBackup(fleet.client().call(api -> api.cluster().createBackup()), true);
         simulation.runFor(Duration.ofSeconds(40));
 
-        rollBack(model.getName(), null);
+        rollBackModel();
+        simulation.runFor(Duration.ofSeconds(30));
 
         assertThat(fleet.robots())
                 .filteredOn(member -> member.isRunning(model.getDigest()))
                 .containsExactly(robot);
         RolloutProgress progress = fleet.client().call(api -> api.rollouts().getProgress(model.getName()));
         assertAll(() -> assertThat(progress.unrevertedCount()).isOne());
-    }
-
-    private void promoteRollout(String name, VirtualModel target, Selector selector) {
-        List<StageSpec> stages = List.of(StageSpec.of(50, false, 20L), StageSpec.of(100, false, 20L));
-        RolloutSpec spec =
-                new RolloutSpec(name, target.getName(), selector, stages, List.of(), 1L, false, true, List.of());
-        RolloutStatus status =
-                fleet.client().mutate((api, context) -> api.rollouts().startRollout(context, spec));
-        while (status.state().isActive()) {
-            AdvanceRequest request = new AdvanceRequest(status.revision(), true, "test");
-            status = fleet.client().mutate((api, context) -> api.rollouts().advanceRollout(context, name, request));
-        }
-        simulation.runFor(Duration.ofSeconds(15));
-    }
-
-    private void rollBack(String rolloutName, @Nullable Selector selector) {
-        RollbackRequest request = new RollbackRequest(List.of(), "test", List.of(), selector);
-        fleet.client().mutate((api, context) -> api.rollouts().rollBack(context, rolloutName, request));
-        simulation.runFor(Duration.ofSeconds(30));
-    }
-
-    private void moveRobot(String robotId, String site) {
-        InventoryImport move = new InventoryImport(List.of(new InventoryRow(robotId, site, "r1", "pick")), false, true);
-        fleet.client().mutate((api, context) -> api.fleet().importInventory(context, move));
-        simulation.runFor(Duration.ofSeconds(15));
-    }
-
-    private static Selector selectSites(String... sites) {
-        return new Selector(List.of(sites), List.of(), List.of());
     }
 
     private void rollBackModel() {
