@@ -814,7 +814,9 @@ class ControllerRestoreTest {
                 (api, context) -> api.models().setBaseline(context, "v2", BaselineRequest.of(Selector.ALL, true)));
 
         assertFails(ErrorCode.CONFLICT, "was rolled back after the backup", baseline::run);
-        assertFails(ErrorCode.CONFLICT, "was rolled back after the backup",
+        assertFails(
+                ErrorCode.CONFLICT,
+                "was rolled back after the backup",
                 () -> cluster.call(api -> api.models().previewBaseline("v2", BaselineRequest.of(Selector.ALL, false))));
 
         int controlId = IntStream.range(0, 40)

@@ -1,7 +1,7 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.ClusterAddresses;
+import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.Hello;

@@ -1,10 +1,10 @@
 package dev.koru.gateway;
 
 import dev.koru.protocol.wire.DesiredState;
+import dev.koru.protocol.wire.RevocationExemption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import dev.koru.protocol.wire.RevocationExemption;
 
 /** A cohort's state has the revocations of all its robots' former cohorts. A robot must get only those of its own. */
 final class RevocationExemptions {

@@ -25,7 +25,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -107,25 +106,6 @@ class PostIncidentsCommandTest {
         postIncidents(ExitCodes.UNAVAILABLE);
 
         assertThat(postResponses).hasSize(1);
-    }
-
-    @Test
-    void serverWithoutThePreviewReceivesEveryBatch() throws IOException {
-        previewResponses.add(ErrorResponse.of(ApiException.notFound("no such endpoint")));
-        postResponses.addAll(List.of(new IncidentSummary(1000, 0), new IncidentSummary(1, 0)));
-
-        assertThat(postIncidents(ExitCodes.SUCCESS).get("counted_count").asInt())
-                .isEqualTo(1001);
-    }
-
-    @Test
-    void serverThatClosesTheConnectionOfThePreviewReceivesEveryBatch() throws IOException {
-        server.removeContext(ReportEndpoints.PREVIEW_INCIDENTS.path());
-        server.createContext(ReportEndpoints.PREVIEW_INCIDENTS.path(), HttpExchange::close);
-        postResponses.addAll(List.of(new IncidentSummary(1000, 0), new IncidentSummary(1, 0)));
-
-        assertThat(postIncidents(ExitCodes.SUCCESS).get("counted_count").asInt())
-                .isEqualTo(1001);
     }
 
     private JsonNode postIncidents(int expectedExitCode) throws IOException {

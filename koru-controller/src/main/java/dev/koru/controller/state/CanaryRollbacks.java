@@ -47,12 +47,14 @@ public final class CanaryRollbacks {
             return new BitSet();
         }
         return Cohorts.unite(
-                lacking, Cohorts.subtract(findFirstAssignments(state, digest), Cohorts.unite(revoking, reportingCohorts)));
+                lacking,
+                Cohorts.subtract(findFirstAssignments(state, digest), Cohorts.unite(revoking, reportingCohorts)));
     }
 
     /** Returns the cohorts with robots and without any history, unless {@code digest} is in the history of another one. */
     private static BitSet findFirstAssignments(ControllerState state, String digest) {
-        return Fallbacks.findOccupied(state, lineage -> Lineages.hasModel(lineage, digest)).isEmpty()
+        return Fallbacks.findOccupied(state, lineage -> Lineages.hasModel(lineage, digest))
+                        .isEmpty()
                 ? Fallbacks.findOccupied(state, lineage -> lineage.getPromotionsCount() == 0)
                 : new BitSet();
     }

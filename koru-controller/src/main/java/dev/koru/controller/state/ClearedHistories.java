@@ -1,9 +1,9 @@
 package dev.koru.controller.state;
 
-import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.migration.ControllerFeature;
-import dev.koru.protocol.FeatureLevels;
+import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.Lineage;
+import dev.koru.protocol.FeatureLevels;
 import java.util.List;
 import java.util.function.Predicate;
 

@@ -37,7 +37,9 @@ public final class FormerCohorts {
     /** Sets {@code former_revoked_model_ids} and {@code revocation_exemptions}. */
     public static Assignments addRevocations(ControllerStateOrBuilder state, Assignments assignments) {
         Map<Integer, Map<Integer, BitSet>> robotsByCohort = findFormerLineages(state);
-        return robotsByCohort.isEmpty() ? assignments : new FormerCohorts(state).extendStates(assignments, robotsByCohort);
+        return robotsByCohort.isEmpty()
+                ? assignments
+                : new FormerCohorts(state).extendStates(assignments, robotsByCohort);
     }
 
     /** Returns, by cohort id and then by the id of each robot that has moved there, the lineage indexes of its former cohorts. */
@@ -72,7 +74,8 @@ public final class FormerCohorts {
             lineagesByRobot.values().forEach(lineageIndexes::or);
             extended.addCohortStateIndexes(indexesByInputs.computeIfAbsent(
                     new Inputs(stateIndex, lineageIndexes, listExemptions(desired, lineagesByRobot, lineageIndexes)),
-                    inputs -> indexesByState.computeIfAbsent(extendState(desired, inputs), absent -> indexesByState.size())));
+                    inputs -> indexesByState.computeIfAbsent(
+                            extendState(desired, inputs), absent -> indexesByState.size())));
         }
         return extended.addAllStates(indexesByState.keySet()).build();
     }
@@ -98,8 +101,11 @@ public final class FormerCohorts {
         Set<String> revoked = findRevokedDigests(lineageIndexes);
         Map<String, Set<Integer>> robotsByDigest = new TreeMap<>();
         lineagesByRobot.forEach((robotId, ownIndexes) -> findStandingDigests(ownIndexes).stream()
-                .filter(digest -> revoked.contains(digest) && !desired.getRevokedDigestsList().contains(digest))
-                .forEach(digest -> robotsByDigest.computeIfAbsent(digest, absent -> new TreeSet<>()).add(robotId)));
+                .filter(digest -> revoked.contains(digest)
+                        && !desired.getRevokedDigestsList().contains(digest))
+                .forEach(digest -> robotsByDigest
+                        .computeIfAbsent(digest, absent -> new TreeSet<>())
+                        .add(robotId)));
         return robotsByDigest.entrySet().stream()
                 .map(entry -> RevocationExemption.newBuilder()
                         .setModelId(ModelDigests.toModelId(entry.getKey()))
@@ -109,19 +115,23 @@ public final class FormerCohorts {
     }
 
     private Set<String> findRevokedDigests(BitSet lineageIndexes) {
-        return revokedDigests.computeIfAbsent(lineageIndexes, absent -> lineageIndexes.stream()
-                .mapToObj(table::getLineages)
-                .flatMap(lineage -> lineage.getRevokedDigestsList().stream())
-                .collect(Collectors.toSet()));
+        return revokedDigests.computeIfAbsent(
+                lineageIndexes,
+                absent -> lineageIndexes.stream()
+                        .mapToObj(table::getLineages)
+                        .flatMap(lineage -> lineage.getRevokedDigestsList().stream())
+                        .collect(Collectors.toSet()));
     }
 
     /** Returns the models that are in one of the histories, and that none of the lineages revokes. */
     private Set<String> findStandingDigests(BitSet lineageIndexes) {
-        return standingDigests.computeIfAbsent(lineageIndexes, absent -> lineageIndexes.stream()
-                .mapToObj(index -> ClearedHistories.getLastKnownLineage(table.getLineages(index)))
-                .flatMap(lineage -> lineage.getPromotionsList().stream())
-                .map(Lineage.Promotion::getDigest)
-                .filter(digest -> !findRevokedDigests(lineageIndexes).contains(digest))
-                .collect(Collectors.toSet()));
+        return standingDigests.computeIfAbsent(
+                lineageIndexes,
+                absent -> lineageIndexes.stream()
+                        .mapToObj(index -> ClearedHistories.getLastKnownLineage(table.getLineages(index)))
+                        .flatMap(lineage -> lineage.getPromotionsList().stream())
+                        .map(Lineage.Promotion::getDigest)
+                        .filter(digest -> !findRevokedDigests(lineageIndexes).contains(digest))
+                        .collect(Collectors.toSet()));
     }
 }

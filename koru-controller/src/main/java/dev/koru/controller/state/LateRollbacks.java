@@ -124,7 +124,8 @@ final class LateRollbacks {
     private static Lineage withdrawBaseline(ControllerState.Builder state, Lineage lineage) {
         String digest = Lineages.findKnownGood(lineage).orElseThrow().getDigest();
         ModelControl.clearDefault(state, digest);
-        return RevokedFallbacks.removeFromLineage(state, Lineages.addRevocation(Lineages.demoteKnownGood(lineage), digest));
+        return RevokedFallbacks.removeFromLineage(
+                state, Lineages.addRevocation(Lineages.demoteKnownGood(lineage), digest));
     }
 
     /** Gives a cohort whose only model is revoked the one to which the lost rollback returned it, if that is usable. */

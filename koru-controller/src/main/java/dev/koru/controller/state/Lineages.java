@@ -167,7 +167,8 @@ public final class Lineages {
     static Lineage revokeEarlierModel(Lineage lineage, String digest, Set<Long> earlierRolloutIds) {
         boolean stands = isKnownGood(lineage, digest)
                 || lineage.getPromotionsList().stream()
-                        .anyMatch(promotion -> promotion.getDigest().equals(digest) && !isEarlier(promotion, earlierRolloutIds));
+                        .anyMatch(promotion ->
+                                promotion.getDigest().equals(digest) && !isEarlier(promotion, earlierRolloutIds));
         return stands ? lineage : revokeModel(lineage, digest);
     }
 

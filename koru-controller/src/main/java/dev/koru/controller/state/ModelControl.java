@@ -220,7 +220,10 @@ public final class ModelControl {
     }
 
     private static void resumeHistories(Transaction transaction, BitSet cohortIds, UnaryOperator<Lineage> resume) {
-        Lineages.changeCohorts(transaction.getState(), cohortIds::get, lineage -> ClearedHistories.keepLastFallback(transaction.getState(), lineage, resume.apply(lineage)));
+        Lineages.changeCohorts(
+                transaction.getState(),
+                cohortIds::get,
+                lineage -> ClearedHistories.keepLastFallback(transaction.getState(), lineage, resume.apply(lineage)));
     }
 
     /** Returns the cohorts whose history had {@code digest} before a restore, or may have got it in a lost promotion. */

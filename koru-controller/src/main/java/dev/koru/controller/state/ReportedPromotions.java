@@ -1,6 +1,5 @@
 package dev.koru.controller.state;
 
-import java.util.stream.Stream;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
@@ -18,6 +17,7 @@ import java.util.BitSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The promotions that a restore has lost and that robots or gateways have reported, at most one per cohort. They assign no model. They
@@ -72,7 +72,9 @@ public final class ReportedPromotions {
     static BitSet findCohorts(ControllerStateOrBuilder state, String digest) {
         return Cohorts.toSet(StableIds.findCohortIds(
                 state.getInventory().getTable(),
-                streamReports(state, digest).map(PromotionReport::getStableCohortId).toList()));
+                streamReports(state, digest)
+                        .map(PromotionReport::getStableCohortId)
+                        .toList()));
     }
 
     /** Returns whether {@code digest} was reported as a known-good model at a later stamp than {@code stamp}. */
@@ -89,7 +91,8 @@ public final class ReportedPromotions {
         boolean precedesView = state.getRecoveredOrderIdsList().contains(order.getOrderId());
         return Cohorts.toSet(StableIds.findCohortIds(
                 state.getInventory().getTable(),
-                streamReports(state, order.getDigest()).filter(report -> report.getRolloutId() != order.getRolloutId()
+                streamReports(state, order.getDigest())
+                        .filter(report -> report.getRolloutId() != order.getRolloutId()
                                 && (precedesView || followsOrder(report.getStamp(), order)))
                         .map(PromotionReport::getStableCohortId)
                         .toList()));
@@ -110,7 +113,8 @@ public final class ReportedPromotions {
     }
 
     private static Stream<PromotionReport> streamReports(ControllerStateOrBuilder state, String digest) {
-        return state.getReportedPromotionsMap().values().stream().filter(report -> report.getDigest().equals(digest));
+        return state.getReportedPromotionsMap().values().stream()
+                .filter(report -> report.getDigest().equals(digest));
     }
 
     private static boolean followsOrder(Stamp stamp, RevertOrder order) {

@@ -1,15 +1,15 @@
 package dev.koru.controller.state;
 
-import dev.koru.controller.proto.Lineage;
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.api.ApiException;
 import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.DecisionRecord;
+import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.RolloutRecordOrBuilder;
+import dev.koru.protocol.FeatureLevels;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;

@@ -74,7 +74,10 @@ final class RolloutReconciler {
         ControllerState.Builder resumed = transaction.getState().clone();
         boolean isRestore = resumed.getStamp().getGeneration()
                 != transaction.getPreviousState().getStamp().getGeneration();
-        Lineages.changeAllCohorts(resumed, lineage -> ClearedHistories.keepLastFallback(resumed, lineage, ClearedHistories.getLastKnownLineage(lineage)));
+        Lineages.changeAllCohorts(
+                resumed,
+                lineage -> ClearedHistories.keepLastFallback(
+                        resumed, lineage, ClearedHistories.getLastKnownLineage(lineage)));
         return (isRestore || transaction.supports(ControllerFeature.RESUMABLE_ROLLOUTS))
                 && !Rollouts.getRevertibleCohorts(resumed, rollout).isEmpty();
     }

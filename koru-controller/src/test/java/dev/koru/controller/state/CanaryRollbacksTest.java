@@ -93,7 +93,8 @@ class CanaryRollbacksTest {
 
     private void returnView() {
         ControllerState state = fixture.getState();
-        fixture.setState(Commands.applyCommand(state, RecoveryControl.createCommand(state, view).orElseThrow()));
+        fixture.setState(Commands.applyCommand(
+                state, RecoveryControl.createCommand(state, view).orElseThrow()));
     }
 
     private void reportPromotion(int cohortId, long stampIndex) {
@@ -102,6 +103,7 @@ class CanaryRollbacksTest {
                 .setDigest("v2")
                 .setRolloutId(stampIndex)
                 .setStamp(view.getStamp().toBuilder().setIndex(stampIndex));
-        fixture.applyCommand(command -> command.setRecordPromotions(PromotionReports.newBuilder().addReports(report)));
+        fixture.applyCommand(command ->
+                command.setRecordPromotions(PromotionReports.newBuilder().addReports(report)));
     }
 }

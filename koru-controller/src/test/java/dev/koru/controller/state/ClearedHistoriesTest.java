@@ -1,6 +1,5 @@
 package dev.koru.controller.state;
 
-import dev.koru.protocol.FeatureLevels;
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.RevertOrder;
 import java.time.Instant;
 import java.util.List;

@@ -116,8 +116,7 @@ final class ReferenceFleet {
         }
 
         boolean canRevertAfterBaseline(Release release) {
-            return listLastKnownModels().size() > 1
-                    && listLastKnownEntries().get(0).release == release;
+            return listLastKnownModels().size() > 1 && listLastKnownEntries().get(0).release == release;
         }
 
         void returnToFallback() {
@@ -329,7 +328,8 @@ final class ReferenceFleet {
                 return;
             }
             boolean wasPromoted = cohort.history.stream().anyMatch(entry -> entry.release == release);
-            if (cohort.canRevert(release)) { cohort.returnToFallback();
+            if (cohort.canRevert(release)) {
+                cohort.returnToFallback();
                 cohort.revoked.add(release.model);
             }
             cohort.history.removeIf(entry -> entry.release == release);
@@ -342,8 +342,9 @@ final class ReferenceFleet {
                 cohort.history = remaining;
             }
             boolean stands = cohort.getKnownGood().equals(release.model)
-                    || cohort.history.stream().anyMatch(entry -> entry.model.equals(release.model)
-                            && (!wasPromoted || releases.indexOf(entry.release) > releases.indexOf(release)));
+                    || cohort.history.stream()
+                            .anyMatch(entry -> entry.model.equals(release.model)
+                                    && (!wasPromoted || releases.indexOf(entry.release) > releases.indexOf(release)));
             if (!stands) {
                 cohort.revoked.add(release.model);
             }

@@ -1,11 +1,11 @@
 package dev.koru.controller.state;
 
-import dev.koru.protocol.FeatureLevels;
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.ErrorCode;
 import dev.koru.controller.proto.DecisionRecord;
+import dev.koru.protocol.FeatureLevels;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -43,7 +43,9 @@ class RollbackControlTest {
         StateFixture cluster = rollBackPromotedDowngrade(featureLevel);
 
         assertFails(
-                ErrorCode.CONFLICT, "no other model", () -> cluster.applyCommand(command -> command.setRecallModel("v2")));
+                ErrorCode.CONFLICT,
+                "no other model",
+                () -> cluster.applyCommand(command -> command.setRecallModel("v2")));
         cluster.recallModel("v2");
 
         assertThat(cluster.formatSlots(0)).isEqualTo("- - []");

@@ -1,16 +1,13 @@
 package dev.koru.simulator.deterministic;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
-import dev.koru.api.cluster.Settings;
-import dev.koru.api.cluster.SiteCacheAddress;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
 import dev.koru.api.fleet.Selector;
 import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.RollbackRequest;
-import dev.koru.api.rollout.RolloutProgress;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.api.rollout.StageSpec;
@@ -21,8 +18,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
