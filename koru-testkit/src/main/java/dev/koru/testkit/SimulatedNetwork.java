@@ -23,6 +23,8 @@ import java.util.function.Function;
 public final class SimulatedNetwork {
     private record Link(String sourceName, String targetName) {}
 
+    private record Route(Duration roundTrip, double packetLoss) {}
+
     private record Socket(String host, Port port) {}
 
     private record Server<Q, R>(
@@ -30,10 +32,14 @@ public final class SimulatedNetwork {
             List<EventLoop> eventLoops,
             Function<Connection<R>, ConnectionListener<Q>> acceptor) {}
 
+    private static final Duration MIN_RETRANSMISSION_TIMEOUT = Duration.ofMillis(200);
+
     private final Simulation simulation;
     private final Map<Socket, Server<?, ?>> servers = new HashMap<>();
     private final Map<Link, Set<Port>> blockedPorts = new HashMap<>();
     private final Map<String, Duration> latencies = new HashMap<>();
+    private final Map<String, String> locations = new HashMap<>();
+    private final Map<Link, Route> routes = new HashMap<>();
     private final Set<SimulatedConnection<?, ?>> connections = new LinkedHashSet<>();
     private final Set<SimulatedConnection<?, ?>> blockedConnections = new LinkedHashSet<>();
     private Duration defaultLatency = Duration.ofMillis(1);
@@ -81,6 +87,17 @@ public final class SimulatedNetwork {
     /** Sets an additional one-way delay for the traffic from and to one machine. */
     public void setLatency(String machineName, Duration latency) {
         latencies.put(machineName, latency);
+    }
+
+    /** Puts a machine in a region or at a site, for {@link #setRoute}. */
+    public void setLocation(String machineName, String location) {
+        locations.put(machineName, location);
+    }
+
+    /** Delays the traffic between two locations further. A lost message arrives after a retransmission timeout. */
+    public void setRoute(String firstLocation, String secondLocation, Duration roundTrip, double packetLoss) {
+        routes.put(new Link(firstLocation, secondLocation), new Route(roundTrip, packetLoss));
+        routes.put(new Link(secondLocation, firstLocation), new Route(roundTrip, packetLoss));
     }
 
     Network createInterface(SimulatedMachine machine, SimulatedProcess process) {
@@ -140,9 +157,22 @@ public final class SimulatedNetwork {
     }
 
     long drawLatencyNanos(String sourceName, String targetName) {
-        return simulation.drawDelayNanos(defaultLatency
-                .plus(latencies.getOrDefault(sourceName, Duration.ZERO))
-                .plus(latencies.getOrDefault(targetName, Duration.ZERO)));
+        return drawRouteNanos(sourceName, targetName)
+                + simulation.drawDelayNanos(defaultLatency
+                        .plus(latencies.getOrDefault(sourceName, Duration.ZERO))
+                        .plus(latencies.getOrDefault(targetName, Duration.ZERO)));
+    }
+
+    private long drawRouteNanos(String sourceName, String targetName) {
+        Route route = routes.isEmpty()
+                ? null
+                : routes.get(new Link(locations.getOrDefault(sourceName, ""), locations.getOrDefault(targetName, "")));
+        if (route == null) {
+            return 0;
+        }
+        boolean lost = simulation.getRandom().nextDouble() < route.packetLoss();
+        return route.roundTrip().toNanos() / 2
+                + (lost ? route.roundTrip().plus(MIN_RETRANSMISSION_TIMEOUT).toNanos() : 0);
     }
 
     private <Q extends MessageLite, R extends MessageLite> void acceptConnection(

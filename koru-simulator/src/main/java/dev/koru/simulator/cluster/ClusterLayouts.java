@@ -12,7 +12,7 @@ import java.util.List;
 public final class ClusterLayouts {
     private ClusterLayouts() {}
 
-    /** The nodes with a controller come first, then those with only a gateway, and then those with only ingest. */
+    /** The nodes with a controller come first, then those with only a gateway, and then those with only ingest. They take the regions in turn. */
     public static ClusterSpec createSpec(LiveRun settings, int robotCount) {
         LiveRun.Cluster cluster = settings.cluster();
         List<List<NodeRole>> roles = new ArrayList<>(Collections.nCopies(
@@ -23,8 +23,10 @@ public final class ClusterLayouts {
         roles.addAll(Collections.nCopies(cluster.countExtraGateways(robotCount), List.of(NodeRole.GATEWAY)));
         roles.addAll(Collections.nCopies(cluster.ingestNodes(), List.of(NodeRole.INGEST)));
         List<NodeSpec> nodes = new ArrayList<>();
+        List<String> regions = settings.geography().listRegionNames();
         for (NodeSpec node : ClusterSpec.createLocal(roles.size(), 0).nodes()) {
-            nodes.add(new NodeSpec(node.name(), node.host(), node.basePort(), roles.get(nodes.size())));
+            String region = regions.isEmpty() ? null : regions.get(nodes.size() % regions.size());
+            nodes.add(new NodeSpec(node.name(), node.host(), node.basePort(), roles.get(nodes.size()), region));
         }
         return new ClusterSpec(nodes, cluster.partitions());
     }

@@ -46,6 +46,27 @@ final class FaultCatalog {
         return stopNodes(controllers);
     }
 
+    /** Stops the nodes of one region, or cuts them off from the other nodes and from the robots. */
+    Runnable loseRegion() {
+        String region = simulation.choose(VirtualRegions.NAMES);
+        List<VirtualNode> nodes = cluster.listNodes().stream()
+                .filter(node -> node.getRegion().equals(region))
+                .toList();
+        boolean stopped = random.nextBoolean();
+        LOG.info("{} is {}", region, stopped ? "stopped" : "cut off");
+        if (stopped) {
+            return stopNodes(nodes);
+        }
+        List<String> names = nodes.stream().map(VirtualNode::getName).toList();
+        network.partition(
+                names,
+                listMachines().stream()
+                        .map(SimulatedMachine::getName)
+                        .filter(name -> !names.contains(name))
+                        .toList());
+        return network::heal;
+    }
+
     Runnable cutAllPower() {
         cluster.listNodes().forEach(node -> node.getMachine().losePower());
         return stopNodes(cluster.listNodes());

@@ -24,6 +24,8 @@ final class FaultSchedule {
     private enum Scope {
         NONE(0),
         ONE_NODE(1),
+        /** As harmless as one node, until a change of members gives a region half of a group. */
+        REGION(1),
         SEVERAL_NODES(2),
         MAJORITY(2);
 
@@ -74,6 +76,9 @@ final class FaultSchedule {
                         new Fault("offline robot", Scope.NONE, catalog::disconnectRobot))
                 .filter(fault -> simulation.getRandom().nextBoolean())
                 .forEach(faults::add);
+        if (cluster.hasRegions()) {
+            faults.add(new Fault("lost region", Scope.REGION, catalog::loseRegion));
+        }
         scheduleNextFault();
     }
 
@@ -119,11 +124,12 @@ final class FaultSchedule {
         if (fault.scope == Scope.MAJORITY && cluster.hasInitialMembers()) {
             majorityLosses.add(interval);
         }
-        addWeight(fault.scope.weight);
+        int weight = (fault.scope == Scope.REGION && !cluster.hasInitialMembers() ? Scope.SEVERAL_NODES : fault.scope)
+                .weight;
+        addWeight(weight);
         simulation.schedule(Duration.ofMillis(interval.getDurationMillis()), undo);
         // A restarted node counts toward no majority until it has caught up, or has heard from all of its peers.
-        simulation.schedule(
-                Duration.ofMillis(interval.getDurationMillis()).plusSeconds(3), () -> addWeight(-fault.scope.weight));
+        simulation.schedule(Duration.ofMillis(interval.getDurationMillis()).plusSeconds(3), () -> addWeight(-weight));
     }
 
     /** Most faults are about as long as an election or a connection timeout. Some outlast a lease. */

@@ -45,7 +45,9 @@ final class VirtualCluster {
         int controllerCount = simulation.getRandom().nextInt(3) == 0 ? 5 : 3;
         return new ClusterSpec(
                 IntStream.rangeClosed(0, controllerCount)
-                        .mapToObj(index -> createSpec(index, index < controllerCount))
+                        .mapToObj(index -> createSpec(
+                                index,
+                                index < controllerCount ? List.of(NodeRole.values()) : List.of(NodeRole.GATEWAY)))
                         .toList(),
                 simulation.getRandom().nextInt(1, 3));
     }
@@ -56,7 +58,13 @@ final class VirtualCluster {
 
     /** Starts a node with an empty disk. It has no part in the cluster until an operator adds it. */
     NodeSpec startSpareNode() {
-        return startNode(createSpec(nodes.size(), true)).getSpec();
+        return startSpareNode("");
+    }
+
+    /** {@code region} is empty in a cluster without regions. */
+    NodeSpec startSpareNode(String region) {
+        return startNode(createSpec(nodes.size(), List.of(NodeRole.values())).withRegion(region))
+                .getSpec();
     }
 
     /** Gives every controller {@code backup}. With {@code disksLost}, the gateways and partitions start empty. */
@@ -94,6 +102,10 @@ final class VirtualCluster {
         return spec.listGatewayAddresses();
     }
 
+    boolean hasRegions() {
+        return !nodes.get(0).getRegion().isEmpty();
+    }
+
     boolean hasInitialMembers() {
         return nodes.size() == spec.nodes().size();
     }
@@ -102,14 +114,11 @@ final class VirtualCluster {
         VirtualNode node = new VirtualNode(
                 simulation, NodeConfig.create(CLUSTER_ID, nodeSpec, spec), SharedCredentials.AUTHORITY.getTrustRoots());
         nodes.add(node);
+        simulation.getNetwork().setLocation(node.getName(), node.getRegion());
         return node;
     }
 
-    private static NodeSpec createSpec(int index, boolean allRoles) {
-        return new NodeSpec(
-                "node-" + index,
-                "node-" + index,
-                7000,
-                allRoles ? List.of(NodeRole.values()) : List.of(NodeRole.GATEWAY));
+    static NodeSpec createSpec(int index, List<NodeRole> roles) {
+        return new NodeSpec("node-" + index, "node-" + index, 7000, roles);
     }
 }

@@ -74,6 +74,11 @@ final class VirtualNode {
         return machine.getName();
     }
 
+    /** Returns the empty string for a node without a region. */
+    String getRegion() {
+        return Objects.requireNonNullElse(getSpec().region(), "");
+    }
+
     NodeSpec getSpec() {
         return config.node();
     }

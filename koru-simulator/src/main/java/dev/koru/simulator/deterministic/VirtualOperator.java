@@ -266,8 +266,9 @@ final class VirtualOperator {
     }
 
     private void changeNodes() {
-        String replacedName = simulation.choose(cluster.listControllers()).getName();
-        NodeSpec spare = cluster.startSpareNode();
+        VirtualNode replaced = simulation.choose(cluster.listControllers());
+        String replacedName = replaced.getName();
+        NodeSpec spare = cluster.startSpareNode(replaced.getRegion());
         boolean replace = simulation.getRandom().nextInt(3) > 0;
         LOG.info("Adding {}{}", spare.name(), replace ? " in place of " + replacedName : "");
         client.mutate((api, context) -> replace

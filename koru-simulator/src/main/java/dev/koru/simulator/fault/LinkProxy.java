@@ -1,27 +1,32 @@
 package dev.koru.simulator.fault;
 
+import dev.koru.api.cluster.NodeSpec;
 import dev.koru.netty.FreePorts;
 import dev.koru.netty.SystemEnvironment;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.runtime.PeerKind;
 import dev.koru.runtime.Port;
 import dev.koru.server.local.LocalNode;
+import dev.koru.simulator.scenario.Geography;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
 
 /**
- * TCP proxies on loopback that can stall each direction of the traffic between two nodes. A stalled direction loses no
+ * TCP proxies on loopback that can delay and stall each direction of the traffic between two nodes. A stalled direction loses no
  * bytes and closes no connection, which is how TCP appears to both ends during a network partition. Thread-safe.
  */
 public final class LinkProxy implements Closeable {
@@ -35,14 +40,18 @@ public final class LinkProxy implements Closeable {
     private final List<Predicate<Flow>> blockRules = new ArrayList<>();
 
     /** Configures the stopped {@code nodes} to dial each other through proxies. */
-    public void interpose(List<LocalNode> nodes) throws IOException {
+    public void interpose(List<LocalNode> nodes, Geography geography) throws IOException {
         int linkCount = nodes.size() * (nodes.size() - 1);
         Iterator<Integer> basePorts = reservePorts(linkCount).iterator();
         for (LocalNode source : nodes) {
             List<NodeAddress> overrides = new ArrayList<>();
             for (LocalNode target : nodes) {
                 if (!target.equals(source)) {
-                    overrides.add(createRoute(source.spec().name(), target.getAddress(), basePorts.next()));
+                    overrides.add(createRoute(
+                            source.spec().name(),
+                            target.getAddress(),
+                            basePorts.next(),
+                            getConditions(source.spec(), target.spec(), geography)));
                 }
             }
             source.layout().writeConfig(source.layout().readConfig().withAddressOverrides(overrides));
@@ -50,7 +59,8 @@ public final class LinkProxy implements Closeable {
     }
 
     /** Listens from {@code basePort}, and returns the address that {@code sourceName} dials instead of {@code target}. */
-    NodeAddress createRoute(String sourceName, NodeAddress target, int basePort) throws IOException {
+    NodeAddress createRoute(String sourceName, NodeAddress target, int basePort, DelayLine.Conditions conditions)
+            throws IOException {
         NodeAddress proxyAddress = new NodeAddress(target.name(), SystemEnvironment.LOOPBACK_HOST, basePort);
         for (Port port : Port.values()) {
             if (port.getClientKind() == PeerKind.NODE) {
@@ -58,7 +68,9 @@ public final class LinkProxy implements Closeable {
                         new ServerSocket(proxyAddress.getPort(port), 0, InetAddress.getLoopbackAddress());
                 sockets.add(listener);
                 runUntilClosed(
-                        listener, () -> acceptConnections(listener, new Flow(sourceName, target.name(), port), target));
+                        listener,
+                        () -> acceptConnections(
+                                listener, new Flow(sourceName, target.name(), port), target, conditions));
             }
         }
         return proxyAddress;
@@ -87,6 +99,15 @@ public final class LinkProxy implements Closeable {
         return basePorts;
     }
 
+    private static DelayLine.Conditions getConditions(NodeSpec source, NodeSpec target, Geography geography) {
+        return source.region() == null
+                        || target.region() == null
+                        || source.region().equals(target.region())
+                ? DelayLine.Conditions.IDEAL
+                : new DelayLine.Conditions(
+                        geography.getRoundTrip(source.region(), target.region()), geography.packetLoss());
+    }
+
     private synchronized void removeRule(Predicate<Flow> rule) {
         blockRules.remove(rule);
         notifyAll();
@@ -98,32 +119,55 @@ public final class LinkProxy implements Closeable {
         }
     }
 
-    private void acceptConnections(ServerSocket listener, Flow requests, NodeAddress target) throws IOException {
+    private void acceptConnections(
+            ServerSocket listener, Flow requests, NodeAddress target, DelayLine.Conditions conditions)
+            throws IOException {
         Flow responses = new Flow(
                 /* senderName= */ requests.receiverName(), /* receiverName= */ requests.senderName(), requests.port());
         while (true) {
             Socket client = listener.accept();
             runUntilClosed(client, () -> {
+                Thread.sleep(conditions.roundTrip().toMillis());
                 waitUntilUnblocked(requests);
                 Socket server = new Socket(InetAddress.getLoopbackAddress(), target.getPort(requests.port()));
-                runUntilClosed(server, () -> copyBytes(client, server, requests));
-                copyBytes(server, client, responses);
+                runUntilClosed(server, () -> copyBytes(client, server, requests, conditions));
+                copyBytes(server, client, responses, conditions);
             });
         }
     }
 
-    private void copyBytes(Socket source, Socket target, Flow flow) throws IOException, InterruptedException {
+    private void copyBytes(Socket source, Socket target, Flow flow, DelayLine.Conditions conditions)
+            throws IOException, InterruptedException {
         target.setTcpNoDelay(true);
         byte[] buffer = new byte[BUFFER_BYTES];
+        ChunkSource input =
+                () -> Arrays.copyOf(buffer, Math.max(0, source.getInputStream().read(buffer)));
+        Future<?> reader = CompletableFuture.completedFuture(null);
+        if (!conditions.equals(DelayLine.Conditions.IDEAL)) {
+            DelayLine line = new DelayLine(conditions);
+            ChunkSource undelayed = input;
+            reader = threads.submit(() -> fillLine(undelayed, line));
+            input = line::takeChunk;
+        }
         try {
-            for (int count = source.getInputStream().read(buffer);
-                    count > 0;
-                    count = source.getInputStream().read(buffer)) {
+            for (byte[] chunk = input.readChunk(); chunk.length > 0; chunk = input.readChunk()) {
                 waitUntilUnblocked(flow);
-                target.getOutputStream().write(buffer, 0, count);
+                target.getOutputStream().write(chunk);
             }
         } finally {
+            reader.cancel(true);
             waitUntilUnblocked(flow);
+        }
+    }
+
+    private static boolean fillLine(ChunkSource input, DelayLine line) throws IOException, InterruptedException {
+        try {
+            for (byte[] chunk = input.readChunk(); chunk.length > 0; chunk = input.readChunk()) {
+                line.addChunk(chunk);
+            }
+            return true;
+        } finally {
+            line.addChunk(new byte[0]);
         }
     }
 
@@ -142,5 +186,10 @@ public final class LinkProxy implements Closeable {
 
     private interface SocketTask {
         void run() throws IOException, InterruptedException;
+    }
+
+    private interface ChunkSource {
+        /** Returns an empty chunk at the end of the stream. */
+        byte[] readChunk() throws IOException, InterruptedException;
     }
 }

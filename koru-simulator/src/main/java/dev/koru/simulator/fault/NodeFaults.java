@@ -1,7 +1,6 @@
 package dev.koru.simulator.fault;
 
 import dev.koru.api.client.KoruClient;
-import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.json.Json;
@@ -18,8 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -28,11 +25,11 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Applies the node faults of a scenario to a local cluster. Methods block, and any thread may call them. */
 public final class NodeFaults {
@@ -47,6 +44,8 @@ public final class NodeFaults {
     private final LocalCluster cluster;
     private final NodeStarter starter;
     private final LinkProxy proxy;
+    private final Function<List<String>, Undo> gatewayCutter;
+    private final TargetSelector selector;
     private final ClusterProbe probe;
     private final RunClock clock;
     private final MajorityTracker majority;
@@ -54,19 +53,31 @@ public final class NodeFaults {
     /** The nodes that a fault has killed and not yet restarted. */
     private final Set<String> killedNames = ConcurrentHashMap.newKeySet();
 
-    public NodeFaults(LocalCluster cluster, NodeStarter starter, LinkProxy proxy, ClusterProbe probe, RunClock clock)
+    /** {@code gatewayCutter} holds the robots' traffic with the named nodes until its result runs. */
+    public NodeFaults(
+            LocalCluster cluster,
+            NodeStarter starter,
+            LinkProxy proxy,
+            Function<List<String>, Undo> gatewayCutter,
+            ClusterProbe probe,
+            RunClock clock)
             throws IOException {
         this.cluster = cluster;
         this.starter = starter;
         this.proxy = proxy;
+        this.gatewayCutter = gatewayCutter;
+        selector = new TargetSelector(cluster, probe);
         this.probe = probe;
         this.clock = clock;
-        majority = new MajorityTracker(listControllerNames(cluster.listNodes()).size(), clock::getMillis);
+        majority = new MajorityTracker(
+                TargetSelector.listControllerNames(cluster.listNodes()).size(), clock::getMillis);
     }
 
     public Undo applyFault(Action action, RandomGenerator random) throws IOException, InterruptedException {
-        List<LocalNode> nodes =
-                selectNodes(action.kind() == Action.Kind.ROLLING_RESTART ? Action.Target.ALL : action.target(), random);
+        List<LocalNode> nodes = selector.selectNodes(
+                action.kind() == Action.Kind.ROLLING_RESTART ? Action.Target.ALL : action.target(),
+                action.region(),
+                random);
         String description = describeFault(action, nodes);
         clock.printProgress("Fault " + faultCount.incrementAndGet() + ": " + description);
         Undo undo = switch (action.kind()) {
@@ -114,47 +125,6 @@ public final class NodeFaults {
         return faultCount.get();
     }
 
-    private List<LocalNode> selectNodes(Action.Target target, RandomGenerator random) throws IOException {
-        List<LocalNode> nodes = new ArrayList<>(cluster.listNodes());
-        Collections.rotate(nodes, random.nextInt(nodes.size()));
-        Stream<LocalNode> followersFirst = nodes.stream().sorted(Comparator.comparing(this::isLeader));
-        return switch (target) {
-            case LEADER -> followersFirst.filter(this::isLeader).toList();
-            case FOLLOWER ->
-                followersFirst.filter(NodeFaults::isController).limit(1).toList();
-            case MAJORITY ->
-                followersFirst
-                        .filter(NodeFaults::isController)
-                        .limit((listControllerNames(nodes).size() + 1) / 2)
-                        .toList();
-            case INGEST ->
-                followersFirst
-                        .filter(node -> probe.isPartitionLeader(node.spec().name()))
-                        .limit(1)
-                        .toList();
-            case GATEWAY ->
-                followersFirst
-                        .filter(node -> node.spec().roles().contains(NodeRole.GATEWAY))
-                        .sorted(Comparator.comparingInt(
-                                node -> node.spec().roles().size()))
-                        .limit(1)
-                        .toList();
-            case INGEST_MAJORITY -> {
-                List<String> replicas = probe.listReplicaNames(0);
-                List<String> names = replicas.subList(0, Math.min(replicas.size(), replicas.size() / 2 + 1));
-                yield followersFirst
-                        .filter(node -> names.contains(node.spec().name()))
-                        .toList();
-            }
-            case ALL_INGEST ->
-                followersFirst
-                        .filter(node -> node.spec().roles().contains(NodeRole.INGEST))
-                        .toList();
-            case ANY -> nodes.subList(0, 1);
-            case ALL -> nodes;
-        };
-    }
-
     private Undo killNodes(List<LocalNode> nodes) {
         nodes.forEach(node -> killedNames.add(node.spec().name()));
         nodes.parallelStream().forEach(LocalNode::kill);
@@ -171,18 +141,40 @@ public final class NodeFaults {
         return trackMajority(nodes, () -> forEach(nodes, LocalNode::resume));
     }
 
-    private Undo partitionNodes(List<LocalNode> nodes, Action action) {
-        Undo heal = proxy.blockFlows(createBlockRule(nodes, action));
-        return action.ports().isEmpty() && action.direction() == Action.Direction.BOTH
-                ? trackMajority(nodes, heal)
-                : heal;
+    private Undo partitionNodes(List<LocalNode> nodes, Action action) throws IOException {
+        Undo heal = blockLinks(nodes, action);
+        if (!isCompleteCut(action)) {
+            return heal;
+        }
+        // The nodes of a region still reach each other, so they keep a majority that they have.
+        List<LocalNode> others = new ArrayList<>(cluster.listNodes());
+        others.removeAll(nodes);
+        boolean keepsMajority = action.target().isRegion()
+                && TargetSelector.listControllerNames(nodes).size()
+                        > TargetSelector.listControllerNames(others).size();
+        return trackMajority(keepsMajority ? others : nodes, heal);
+    }
+
+    private Undo blockLinks(List<LocalNode> nodes, Action action) {
+        List<String> names = nodes.stream().map(node -> node.spec().name()).toList();
+        Undo healNodes = proxy.blockFlows(createBlockRule(names, action));
+        Undo healRobots =
+                action.target().isRegion() && isCompleteCut(action) ? gatewayCutter.apply(names) : Undo.NOTHING;
+        return () -> {
+            healNodes.run();
+            healRobots.run();
+        };
+    }
+
+    private static boolean isCompleteCut(Action action) {
+        return action.ports().isEmpty() && action.direction() == Action.Direction.BOTH;
     }
 
     private Undo flapLinks(List<LocalNode> nodes, Action action, RandomGenerator random) {
         CountDownLatch stopped = new CountDownLatch(1);
         FutureTask<Boolean> flapping = new FutureTask<>(() -> {
             do {
-                Undo heal = proxy.blockFlows(createBlockRule(nodes, action));
+                Undo heal = blockLinks(nodes, action);
                 stopped.await(random.nextLong(MAX_FLAP_MILLIS), TimeUnit.MILLISECONDS);
                 heal.run();
             } while (!stopped.await(random.nextLong(MAX_FLAP_MILLIS), TimeUnit.MILLISECONDS));
@@ -241,7 +233,7 @@ public final class NodeFaults {
     private void replaceNode(LocalNode node) throws IOException {
         NodeSpec old = node.spec();
         NodeSpec replacement = new NodeSpec(
-                old.name() + "r", old.host(), FreePorts.findBasePorts(1).get(0), old.roles());
+                old.name() + "r", old.host(), FreePorts.findBasePorts(1).get(0), old.roles(), old.region());
         killedNames.addAll(List.of(old.name(), replacement.name()));
         node.kill();
         KoruClient client = cluster.directory().connect();
@@ -252,42 +244,29 @@ public final class NodeFaults {
     }
 
     private Undo trackMajority(List<LocalNode> nodes, Undo undo) {
-        majority.markDisabled(listControllerNames(nodes));
+        majority.markDisabled(TargetSelector.listControllerNames(nodes));
         return () -> {
-            majority.markEnabled(listControllerNames(nodes));
+            majority.markEnabled(TargetSelector.listControllerNames(nodes));
             undo.run();
         };
     }
 
     private String describeFault(Action action, List<LocalNode> nodes) {
         String names = nodes.stream()
-                .map(node -> node.spec().name() + (isLeader(node) ? " (leader)" : ""))
+                .map(node -> node.spec().name() + (selector.isLeader(node) ? " (leader)" : ""))
                 .collect(Collectors.joining(", "));
         String links = ", direction " + Json.formatEnum(action.direction()) + ", ports "
                 + (action.ports().isEmpty() ? "all" : action.ports().toString());
         return Json.formatEnum(action.kind()) + " of " + names + (LINK_KINDS.contains(action.kind()) ? links : "");
     }
 
-    private boolean isLeader(LocalNode node) {
-        return node.spec().name().equals(probe.getLeaderName());
-    }
-
-    private static Predicate<LinkProxy.Flow> createBlockRule(List<LocalNode> nodes, Action action) {
-        List<String> names = nodes.stream().map(node -> node.spec().name()).toList();
+    private static Predicate<LinkProxy.Flow> createBlockRule(List<String> names, Action action) {
         return flow -> (action.ports().isEmpty() || action.ports().contains(flow.port()))
+                && !(action.target().isRegion()
+                        && names.contains(flow.senderName())
+                        && names.contains(flow.receiverName()))
                 && ((action.direction() != Action.Direction.INBOUND && names.contains(flow.senderName()))
                         || (action.direction() != Action.Direction.OUTBOUND && names.contains(flow.receiverName())));
-    }
-
-    private static boolean isController(LocalNode node) {
-        return node.spec().roles().contains(NodeRole.CONTROLLER);
-    }
-
-    private static List<String> listControllerNames(List<LocalNode> nodes) {
-        return nodes.stream()
-                .filter(NodeFaults::isController)
-                .map(node -> node.spec().name())
-                .toList();
     }
 
     private static void forEach(List<LocalNode> nodes, Step<LocalNode> step) throws IOException, InterruptedException {

@@ -55,7 +55,8 @@ public final class RandomFaults {
                 Duration.ZERO,
                 null,
                 null,
-                template.queueKilobytes());
+                template.queueKilobytes(),
+                null);
     }
 
     private static <T> T drawElement(List<T> elements, RandomGenerator random) {

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
 import dev.koru.api.ApiException;
+import dev.koru.api.cluster.NodeRole;
+import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
 import dev.koru.api.report.HistoryRow;
@@ -31,6 +33,7 @@ import dev.koru.simulator.fleet.FleetModel;
 import dev.koru.simulator.fleet.HistoryGenerator;
 import dev.koru.simulator.scenario.Action;
 import dev.koru.simulator.scenario.Checks;
+import dev.koru.simulator.scenario.Geography;
 import dev.koru.simulator.scenario.LiveRun;
 import dev.koru.simulator.wire.WorkerAssignment;
 import dev.koru.simulator.worker.RobotRange;
@@ -66,6 +69,14 @@ record RunSetup(
                 : new LocalCluster(new ClusterDirectory(options.clusterDirectory()));
         ClusterDirectory directory = cluster.directory();
         ClusterDirectory.Description description = directory.readDescription();
+        Geography geography = model.getScenario().live().geography();
+        Checks.require(
+                geography.zones().isEmpty()
+                        || description.cluster().listNodes(NodeRole.GATEWAY).stream()
+                                .allMatch(node -> node.region() != null
+                                        && geography.listRegionNames().contains(node.region())),
+                "live.geography.zones requires that each gateway has one of the regions "
+                        + geography.listRegionNames());
         ClusterAuthority authority = ClusterAuthority.load(directory.root());
         NodeStarter starter = new NodeStarter(model.getScenario().live(), workDirectory);
         if (options.clusterDirectory() == null) {
@@ -127,7 +138,7 @@ record RunSetup(
                 canaries,
                 probe,
                 new ServerUsage(cluster),
-                new NodeFaults(cluster, starter, proxy, probe, clock));
+                new NodeFaults(cluster, starter, proxy, workers::cutGateways, probe, clock));
         startPolling(context);
         return context;
     }
@@ -151,8 +162,9 @@ record RunSetup(
         ClusterSpec spec = ClusterLayouts.createSpec(settings, model.getLayout().getRobotCount());
         clock.printProgress("Starting a cluster of " + spec.nodes().size() + " nodes in " + workDirectory);
         LocalCluster cluster = LocalCluster.create(workDirectory.resolve("cluster"), spec);
-        if (settings.actions().stream().map(Action::kind).anyMatch(NodeFaults.LINK_KINDS::contains)) {
-            proxy.interpose(cluster.listNodes());
+        if (!settings.geography().regions().isEmpty()
+                || settings.actions().stream().map(Action::kind).anyMatch(NodeFaults.LINK_KINDS::contains)) {
+            proxy.interpose(cluster.listNodes(), settings.geography());
         }
         return cluster;
     }
@@ -162,11 +174,12 @@ record RunSetup(
                 .setScenarioYaml(options.scenarioYaml())
                 .setSeed(options.seed())
                 .setInstalledModel(ByteString.copyFrom(createBaselineModel()));
-        for (NodeAddress gateway : spec.listGatewayAddresses()) {
+        for (NodeSpec gateway : spec.listNodes(NodeRole.GATEWAY)) {
             template.addGatewaysBuilder()
                     .setName(gateway.name())
                     .setHost(gateway.host())
-                    .setBasePort(gateway.basePort());
+                    .setBasePort(gateway.basePort())
+                    .setRegion(requireNonNullElse(gateway.region(), ""));
         }
         int robotCount = model.getLayout().getRobotCount();
         List<RobotRange> ranges = new RobotRange(0, robotCount)

@@ -8,6 +8,7 @@ import dev.koru.runtime.ConnectionListener;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.Network;
 import dev.koru.simulator.cluster.RunClock;
+import dev.koru.simulator.fault.Undo;
 import dev.koru.simulator.measurement.LoadWindow;
 import dev.koru.simulator.wire.CoordinatorMessage;
 import dev.koru.simulator.wire.FleetCounters;
@@ -97,6 +98,16 @@ final class WorkerPool {
             Worker worker = workers.get(index);
             eventLoop.execute(() -> worker.connection.send(message));
         }
+    }
+
+    /** Holds the traffic between all robots and the named gateways until the result runs. */
+    Undo cutGateways(List<String> gatewayNames) {
+        BitSet robots = new BitSet();
+        robots.set(0, ranges.get(ranges.size() - 1).end());
+        FleetEvent.GatewayCut cut =
+                FleetEvent.GatewayCut.newBuilder().addAllNames(gatewayNames).build();
+        sendEvent(robots, FleetEvent.newBuilder().setGatewayCut(cut.toBuilder().setStarted(true)));
+        return () -> sendEvent(robots, FleetEvent.newBuilder().setGatewayCut(cut));
     }
 
     FleetCounters sumCounters() {

@@ -36,6 +36,7 @@ final class RobotLink implements Network {
     private final List<LinkConnection<?, ?>> connections = new ArrayList<>(1);
     private final @Nullable StoredBytesMeter meter;
     private boolean up;
+    private List<String> cutGateways = List.of();
 
     RobotLink(
             Network network,
@@ -65,17 +66,29 @@ final class RobotLink implements Network {
     public <Q extends MessageLite, R extends MessageLite> Connection<Q> connect(
             Service<Q, R> service, NodeAddress address, EventLoop connectionLoop, ConnectionListener<R> listener) {
         LinkConnection<Q, R> connection = new LinkConnection<>(
-                listener, socketListener -> network.connect(service, address, eventLoop, socketListener));
+                address.name(),
+                listener,
+                socketListener -> network.connect(service, address, eventLoop, socketListener));
         connections.add(connection);
         connection.transmitBytes(
                 HANDSHAKE_BYTES,
                 (queueMillis, wireBytes) -> connection.uplink.addTransfer(
-                        2 * queueMillis + model.drawDialMillis(random), connection::requestDial));
+                        2 * queueMillis + connection.path.drawDialMillis(random), connection::requestDial));
         return connection;
     }
 
     void setUp(boolean newUp) {
         up = newUp;
+        resumeTransfers();
+    }
+
+    /** Holds the traffic with exactly the named gateways. */
+    void setCutGateways(List<String> gatewayNames) {
+        cutGateways = gatewayNames;
+        resumeTransfers();
+    }
+
+    private void resumeTransfers() {
         for (LinkConnection<?, ?> connection : List.copyOf(connections)) {
             if (connection.sender != null) {
                 connection.sender.transmitPackets();
@@ -91,21 +104,33 @@ final class RobotLink implements Network {
 
     private final class LinkConnection<Q extends MessageLite, R extends MessageLite>
             implements Connection<Q>, ConnectionListener<R> {
-        private final TransferQueue uplink = new TransferQueue(eventLoop, () -> up);
-        private final TransferQueue downlink = new TransferQueue(eventLoop, () -> up);
-        private final @Nullable UplinkSender sender = model.uplink() == null
-                ? null
-                : new UplinkSender(
-                        model.uplink(), eventLoop, () -> up, model.roundTrip().toMillis());
+        private final LinkModel path;
+        private final TransferQueue uplink;
+        private final TransferQueue downlink;
+        private final @Nullable UplinkSender sender;
         private final ConnectionListener<R> listener;
         private final Function<ConnectionListener<R>, Connection<Q>> dialer;
         private @Nullable Connection<Q> socket;
         private boolean open;
         private boolean closed;
 
-        LinkConnection(ConnectionListener<R> listener, Function<ConnectionListener<R>, Connection<Q>> dialer) {
+        LinkConnection(
+                String gatewayName,
+                ConnectionListener<R> listener,
+                Function<ConnectionListener<R>, Connection<Q>> dialer) {
             this.listener = listener;
             this.dialer = dialer;
+            path = model.selectGateway(gatewayName);
+            BooleanSupplier reachable = () -> up && !cutGateways.contains(gatewayName);
+            uplink = new TransferQueue(eventLoop, reachable);
+            downlink = new TransferQueue(eventLoop, reachable);
+            sender = path.uplink() == null
+                    ? null
+                    : new UplinkSender(
+                            path.uplink(),
+                            eventLoop,
+                            reachable,
+                            path.roundTrip().toMillis());
         }
 
         void transmitBytes(int sizeBytes, UplinkSender.Listener transmission) {
@@ -137,7 +162,7 @@ final class RobotLink implements Network {
                         meter.recordFrame(robotMessage.getFrame(), wireBytes);
                     }
                     uplink.addTransfer(
-                            queueMillis + model.drawOneWayMillis(random),
+                            queueMillis + path.drawOneWayMillis(random),
                             () -> requireNonNull(socket).send(message));
                 });
             }
@@ -170,7 +195,7 @@ final class RobotLink implements Network {
 
         @Override
         public void onOpen() {
-            downlink.addTransfer(model.drawOneWayMillis(random), () -> {
+            downlink.addTransfer(path.drawOneWayMillis(random), () -> {
                 if (!closed) {
                     open = true;
                     listener.onOpen();
@@ -180,7 +205,7 @@ final class RobotLink implements Network {
 
         @Override
         public void onMessage(R message) {
-            downlink.addTransfer(model.drawOneWayMillis(random) + model.reserveDownlinks(message), () -> {
+            downlink.addTransfer(path.drawOneWayMillis(random) + path.reserveDownlinks(message), () -> {
                 if (open) {
                     acknowledgeMessage(message);
                     listener.onMessage(message);
@@ -197,15 +222,15 @@ final class RobotLink implements Network {
             if (meter != null && message instanceof GatewayMessage gatewayMessage) {
                 meter.recordAcknowledgement(gatewayMessage.getAcknowledgement());
             }
-            if (model.uplink() != null) {
+            if (path.uplink() != null) {
                 int packetCount = 1 + message.getSerializedSize() / UplinkSender.MAX_SEGMENT_BYTES;
-                long unused = model.uplink().offerPacket(packetCount * UplinkSender.HEADER_BYTES / 2);
+                long unused = path.uplink().offerPacket(packetCount * UplinkSender.HEADER_BYTES / 2);
             }
         }
 
         @Override
         public void onClose(String reason) {
-            downlink.addTransfer(model.drawOneWayMillis(random), () -> {
+            downlink.addTransfer(path.drawOneWayMillis(random), () -> {
                 if (sender != null) {
                     sender.discardMessages();
                     connections.remove(this);
@@ -221,7 +246,7 @@ final class RobotLink implements Network {
                 transmitBytes(
                         0,
                         (queueMillis, wireBytes) ->
-                                uplink.addTransfer(queueMillis + model.drawOneWayMillis(random), this::closeSocket));
+                                uplink.addTransfer(queueMillis + path.drawOneWayMillis(random), this::closeSocket));
                 eventLoop.execute(() -> listener.onClose(reason));
             }
         }

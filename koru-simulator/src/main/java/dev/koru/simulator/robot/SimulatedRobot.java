@@ -68,6 +68,9 @@ public final class SimulatedRobot {
     private final RobotRecorder recorder;
     private Optional<Boot> boot = Optional.empty();
     private boolean linkUp = true;
+    /** Has one element per cut, so a name can occur more than once. */
+    private List<String> cutGateways = List.of();
+
     private boolean stateLoaded;
     private boolean stateUnread;
 
@@ -84,6 +87,7 @@ public final class SimulatedRobot {
         RandomGenerator random = environment.createRandom();
         RobotLink link = new RobotLink(
                 environment.getNetwork(), eventLoop, host::admitConnection, config.link(), random, linkUp);
+        link.setCutGateways(cutGateways);
         GatewayTap tap = new GatewayTap(link, recorder, random);
         MemoryControlProcess controlProcess = new MemoryControlProcess(eventLoop, new SwitchObserver());
         host.findDeadlineLoop().ifPresent(controlProcess::setDeadlineLoop);
@@ -170,6 +174,14 @@ public final class SimulatedRobot {
             recorder.recordLinkUp(up);
             boot.ifPresent(current -> current.link().setUp(up));
         }
+    }
+
+    /** Starts or ends one of the possibly overlapping cuts between the robot and gateways. */
+    public void changeGatewayCut(List<String> gatewayNames, boolean started) {
+        List<String> names = new ArrayList<>(cutGateways);
+        gatewayNames.forEach(started ? names::add : names::remove);
+        cutGateways = List.copyOf(names);
+        boot.ifPresent(current -> current.link().setCutGateways(cutGateways));
     }
 
     public void resetConnections() {

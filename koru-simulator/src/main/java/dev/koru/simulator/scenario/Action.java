@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param megabitsPerSecond the capacity of a limited uplink
  * @param loadShare that capacity relative to the site's load when the limit starts
  * @param queueKilobytes the size of the uplink's queue
+ * @param region the name of the target region, or null to draw one
  */
 public record Action(
         Kind kind,
@@ -45,7 +46,8 @@ public record Action(
         Duration syncDelay,
         @Nullable Double megabitsPerSecond,
         @Nullable Double loadShare,
-        int queueKilobytes) {
+        int queueKilobytes,
+        @Nullable String region) {
     public Action {
         Checks.require(kind != null, "kind is required");
         if (count != null) {
@@ -68,6 +70,7 @@ public record Action(
                 "kind limit_uplink, and no other, requires either megabits_per_second or load_share");
         Checks.requireRange("megabits_per_second", requireNonNullElse(megabitsPerSecond, 1.0), 0.01, 1e6);
         Checks.requireRange("load_share", requireNonNullElse(loadShare, 1.0), 0.01, 100);
+        Checks.require(region == null || target == Target.REGION, "region requires target region");
         Checks.requireRange("queue_kilobytes", queueKilobytes, 2, 1_000_000);
     }
 
@@ -162,7 +165,17 @@ public record Action(
         INGEST_MAJORITY,
         /** Every node with the ingest role. */
         ALL_INGEST,
-        ALL
+        /** The nodes of one region. A partition separates them from the other nodes and from the robots. */
+        REGION,
+        /** The region of the controller leader. */
+        LEADER_REGION,
+        /** The region of the first partition's leader. */
+        INGEST_REGION,
+        ALL;
+
+        public boolean isRegion() {
+            return this == REGION || this == LEADER_REGION || this == INGEST_REGION;
+        }
     }
 
     /** The traffic that a partition blocks, as seen from its target. */

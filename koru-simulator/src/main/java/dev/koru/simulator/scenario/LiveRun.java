@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record LiveRun(
         Cluster cluster,
+        Geography geography,
         Robots robots,
         int modelSizeBytes,
         Duration warmUp,
@@ -42,6 +43,15 @@ public record LiveRun(
         Checks.requireRange("repeat", repeat, 1, 500);
         Checks.requireRange("start_stage", startStage, 1, RolloutSpec.MAX_STAGE_COUNT);
         Checks.requirePositive("timeout", timeout);
+        for (Action action : actions) {
+            Checks.require(
+                    !action.target().isRegion() || !geography.regions().isEmpty(),
+                    "an action whose target is a region requires geography.regions");
+            Checks.require(
+                    action.region() == null || geography.listRegionNames().contains(action.region()),
+                    "an action's region must be one of %s, but is '%s'"
+                            .formatted(geography.listRegionNames(), action.region()));
+        }
     }
 
     public boolean hasNodeFaults() {

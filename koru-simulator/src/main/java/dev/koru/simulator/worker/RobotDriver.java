@@ -144,6 +144,10 @@ final class RobotDriver implements RobotHost {
                 generator.setReportsPerSecond(event.getStorm().getReportsPerSecond());
                 generator.setRepeatedEvents(event.getStorm().getEventMetrics());
             }
+            case GATEWAY_CUT ->
+                robot.changeGatewayCut(
+                        event.getGatewayCut().getNamesList(),
+                        event.getGatewayCut().getStarted());
             case UPLINK_LIMIT -> factory.limitUplink(robotIndex, event.getUplinkLimit());
             case OUTAGE -> changeOutage(timeMillis, event.getOutage());
             case BACKLOG -> addBacklog(event.getBacklog());

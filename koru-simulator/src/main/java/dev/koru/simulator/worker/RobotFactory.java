@@ -24,9 +24,11 @@ import java.security.KeyPair;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentMap;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Derives the identity and the properties of each robot from the scenario and its seed. Thread-safe.
@@ -43,11 +45,13 @@ record RobotFactory(
         FleetModel model,
         RobotRange range,
         List<NodeAddress> gateways,
+        Map<String, String> regionsByGateway,
         ByteString installedModel,
         LongSupplier clock,
         WorkerMetrics metrics,
         EventLoop deadlineLoop,
-        ConcurrentMap<Integer, Bottleneck> siteLinks) {
+        ConcurrentMap<Integer, Bottleneck> siteLinks,
+        ConcurrentMap<Integer, Map<String, Duration>> roundTripsBySite) {
 
     RobotProcess.Machine createMachine(int robotIndex, EventLoop sharedLoop) {
         SplittableRandom random = createRandom("robot", robotIndex);
@@ -83,6 +87,8 @@ record RobotFactory(
                 getSettings().switchTime(),
                 new LinkModel(
                         Duration.ofMillis(roundTripMillis),
+                        roundTripsBySite.computeIfAbsent(
+                                layout.getCohortOfRobot(robotIndex).siteIndex(), this::mapGatewayRoundTrips),
                         getSettings().packetLoss(),
                         createDownlinks(layout.getCohortOfRobot(robotIndex).siteIndex()),
                         model.getScenario().live().hasAction(Action.Kind.LIMIT_UPLINK) ? getUplink(robotIndex) : null),
@@ -106,6 +112,19 @@ record RobotFactory(
         } else {
             uplink.removeLimit();
         }
+    }
+
+    /** A site belongs to the zone of its middle robot. */
+    private Map<String, Duration> mapGatewayRoundTrips(int siteIndex) {
+        FleetLayout.Site site = model.getLayout().getSites().get(siteIndex);
+        Map<String, Duration> roundTripsByRegion = model.getScenario()
+                .live()
+                .geography()
+                .getZoneRoundTrips((site.firstRobot() + site.robotCount() / 2.0)
+                        / model.getLayout().getRobotCount());
+        return regionsByGateway.entrySet().stream()
+                .filter(gateway -> roundTripsByRegion.containsKey(gateway.getValue()))
+                .collect(Collectors.toMap(Map.Entry::getKey, gateway -> roundTripsByRegion.get(gateway.getValue())));
     }
 
     private SiteUplink getUplink(int robotIndex) {

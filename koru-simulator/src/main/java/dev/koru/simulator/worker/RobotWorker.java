@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the robots that a coordinator assigns, until the coordinator closes the connection. */
@@ -146,10 +147,14 @@ public final class RobotWorker implements ConnectionListener<CoordinatorMessage>
                 fleet,
                 workerRange,
                 gateways,
+                assignment.getGatewaysList().stream()
+                        .collect(Collectors.toMap(
+                                WorkerAssignment.Gateway::getName, WorkerAssignment.Gateway::getRegion)),
                 assignment.getInstalledModel(),
                 clock,
                 metrics,
                 environment.createEventLoop("lease-deadlines"),
+                new ConcurrentHashMap<>(),
                 new ConcurrentHashMap<>());
         List<CompletableFuture<RobotShard>> pendingShards = new ArrayList<>();
         for (RobotRange range : workerRange.split(threadCount, fleet.getLayout())) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -13,14 +14,23 @@ class LinkModelTest {
 
     @Test
     void opensAConnectionAfterTwoRoundTrips() {
-        LinkModel link = new LinkModel(Duration.ofMillis(200), 0, List.of(), null);
+        LinkModel link = new LinkModel(Duration.ofMillis(200), Map.of(), 0, List.of(), null);
 
         assertThat(link.drawDialMillis(random) + link.drawOneWayMillis(random)).isEqualTo(400);
     }
 
     @Test
+    void addsTheDistanceOfEachGateway() {
+        LinkModel link =
+                new LinkModel(Duration.ofMillis(20), Map.of("far", Duration.ofMillis(200)), 0, List.of(), null);
+
+        assertThat(link.selectGateway("far").drawOneWayMillis(random)).isEqualTo(110);
+        assertThat(link.selectGateway("near").drawOneWayMillis(random)).isEqualTo(10);
+    }
+
+    @Test
     void delaysALostMessageByDoublingTimeouts() {
-        LinkModel link = new LinkModel(Duration.ofMillis(200), 0.05, List.of(), null);
+        LinkModel link = new LinkModel(Duration.ofMillis(200), Map.of(), 0.05, List.of(), null);
 
         long[] delays = LongStream.generate(() -> link.drawOneWayMillis(random))
                 .limit(100_000)
