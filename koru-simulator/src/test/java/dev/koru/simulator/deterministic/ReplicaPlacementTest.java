@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 
 /** Nodes 0 to 2 have all roles, and nodes 3 to 8 only ingest. The region of node N is N modulo 3. */
 class ReplicaPlacementTest {
-    private static final int NODE_COUNT = 9;
+    private static final int CLUSTER_SIZE = 9;
     private static final int FAILURE_TIMEOUT_SECONDS = 30;
 
     private final Simulation simulation = new Simulation(1);
@@ -35,7 +35,7 @@ class ReplicaPlacementTest {
 
     @BeforeEach
     void startCluster() throws IOException {
-        List<NodeSpec> nodes = IntStream.range(0, NODE_COUNT)
+        List<NodeSpec> nodes = IntStream.range(0, CLUSTER_SIZE)
                 .mapToObj(index -> new NodeSpec(
                         "node-" + index,
                         "node-" + index,
@@ -185,7 +185,7 @@ class ReplicaPlacementTest {
     }
 
     private void setRegions(IntFunction<String> regionByIndex) {
-        RegionAssignment assignment = new RegionAssignment(IntStream.range(0, NODE_COUNT)
+        RegionAssignment assignment = new RegionAssignment(IntStream.range(0, CLUSTER_SIZE)
                 .mapToObj(index -> new RegionAssignment.NodeRegion("node-" + index, regionByIndex.apply(index)))
                 .toList());
         fleet.client().mutate((api, context) -> api.cluster().setRegions(context, assignment));
