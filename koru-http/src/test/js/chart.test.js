@@ -58,5 +58,7 @@ test("the chart shows the reported events that the debounce drops", { timeout: 4
     const ratios = await readCanaryRatios(page);
     assert.ok(Math.max(...ratios) > INCIDENT_COUNT / 10, ratios.join(" "));
   });
+  const { stdout: explanation } = await cluster.startCommand("rollout", "explain", "release-1");
+  assert.match(explanation, new RegExp(`Worst robots for takeover in fleet.*\n.*${canary.robot_id}`));
   assert.deepEqual(await page.pageErrors(), []);
 });

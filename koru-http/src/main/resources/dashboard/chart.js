@@ -1,17 +1,23 @@
-/** @import {Decision, Evidence} from "api-types" */
-import { formatConstant, formatTime, formatTimeOfDay } from "./format.js";
+/** @import {Cohort, Decision, Evidence} from "api-types" */
+import { getTestKey } from "./evidence-view.js";
+import { formatCohort, formatConstant, formatTime, formatTimeOfDay } from "./format.js";
 import { COLOR_CLASSES } from "./rollout-view.js";
 
 const HEIGHT = 206;
 const [LEFT, TOP, BOTTOM] = [56, 34, HEIGHT - 36];
 const LABEL_WIDTH = 100;
 
+/** These decisions concern only the test in their evidence. */
+const TEST_DECISION_KINDS = ["probe_start", "probe_clear", "probe_undecided", "page", "alarm"];
+/** These also end the canaries' line of any other metric in their cohorts. */
+const COHORT_DECISION_KINDS = ["cohort_rollback", "exclude"];
+
 /** @typedef {{time: number, label: string, className: string}} Marker */
 
 /**
  * Plots the canaries and the controls of a test against their baselines, and marks the onset and the decisions.
  * @param {Evidence} test with at least one point in its series
- * @param {Decision[]} decisions
+ * @param {Decision[]} decisions from {@link selectDecisions}
  * @param {number} width in pixels
  */
 export function createChart(test, decisions, width) {
@@ -56,6 +62,31 @@ export function createChart(test, decisions, width) {
     ...createMarkers(markers, toX),
     createLine("control_ratio", "muted"),
     createLine("canary_ratio", "active"),
+  );
+}
+
+/**
+ * Returns the decisions about `test`, about the cohorts of its scope unless that is the fleet, and about the whole rollout.
+ * @param {Evidence} test
+ * @param {Decision[]} decisions
+ * @param {Cohort[]} cohorts
+ */
+export function selectDecisions(test, decisions, cohorts) {
+  const cohortIds = new Set(
+    cohorts
+      .filter(
+        (cohort) =>
+          test.scope !== "fleet" &&
+          test.scope_name === (test.scope === "cohort" ? formatCohort(cohort) : cohort[test.scope]),
+      )
+      .map(({ id }) => id),
+  );
+  return decisions.filter(
+    ({ kind, evidence, cohort_ids }) =>
+      evidence.some((other) => getTestKey(other) === getTestKey(test)) ||
+      (COHORT_DECISION_KINDS.includes(kind)
+        ? cohort_ids.some((id) => cohortIds.has(id))
+        : !TEST_DECISION_KINDS.includes(kind)),
   );
 }
 

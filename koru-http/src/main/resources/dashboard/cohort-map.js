@@ -1,4 +1,4 @@
-/** @import {Cohort, Decision, ModelInfo} from "api-types" */
+/** @import {Cohort, Decision, ModelInfo, RolloutStatus} from "api-types" */
 import { createElement, createTable, getElement, getInput, setContent } from "./dom.js";
 import { formatCohort, formatCount, formatModel, formatQuantity } from "./format.js";
 import { computeLayout } from "./map-layout.js";
@@ -9,7 +9,9 @@ const MAX_TABLE_ROW_COUNT = 1000;
 const STATE_COLORS = {
   canary: "--active",
   promoted: "--good",
+  "on the old model for a probe or swap": "--warning",
   "rolled back": "--bad",
+  superseded: "--muted",
   "without the model": "--control",
 };
 
@@ -42,6 +44,8 @@ export class CohortMap {
   #states = new Map();
   /** @type {ModelInfo[]} */
   #models = [];
+  /** @type {RolloutStatus | undefined} */
+  #rollout;
   /** @type {number | undefined} */
   #detailCohortId;
 
@@ -66,8 +70,10 @@ export class CohortMap {
   /**
    * @param {Cohort[]} cohorts
    * @param {ModelInfo[]} models
+   * @param {RolloutStatus} rollout no newer than `cohorts`
    */
-  setCohorts(cohorts, models) {
+  setCohorts(cohorts, models, rollout) {
+    this.#rollout = rollout;
     this.#models = models;
     this.#cohorts = cohorts;
     this.setDecisions(this.#decisions);
@@ -137,9 +143,24 @@ export class CohortMap {
       : this.#cohorts.filter((cohort) => formatCohort(cohort).toLowerCase().includes(text));
   }
 
-  /** @param {Cohort} cohort */
+  /**
+   * The decisions of one rollout omit the periods of its probes and swaps, and later rollouts.
+   * @param {Cohort} cohort
+   * @returns {CohortState}
+   */
   #getState(cohort) {
-    return this.#states.get(cohort.id) ?? "without the model";
+    const state = this.#states.get(cohort.id) ?? "without the model";
+    const rollout = this.#rollout;
+    if (!rollout || state === "rolled back") {
+      return state;
+    }
+    if (cohort.old_arm_rollout === rollout.name) {
+      return "on the old model for a probe or swap";
+    }
+    if (cohort.desired_model !== rollout.model_digest) {
+      return state === "promoted" && rollout.state === "promoted" ? "superseded" : state;
+    }
+    return state === "without the model" && cohort.rollout === rollout.name ? "canary" : state;
   }
 
   /** @param {MouseEvent} event */

@@ -1,6 +1,6 @@
-/** @import {Contribution, Decision, Evidence, Explanation, WorstRobot} from "api-types" */
+/** @import {Cohort, Contribution, Decision, Evidence, Explanation, WorstRobot} from "api-types" */
 import { fetchForView, isUnknownName } from "./api.js";
-import { createChart } from "./chart.js";
+import { createChart, selectDecisions } from "./chart.js";
 import { createElement, createFigure, createTable, getElement, setContent } from "./dom.js";
 import { getTestKey, rankTests } from "./evidence-view.js";
 import {
@@ -26,6 +26,8 @@ export class FindingView {
   #tests = [];
   /** @type {Decision[]} */
   #decisions = [];
+  /** @type {Cohort[]} */
+  #cohorts = [];
   #selectedKey = "";
   #rankedKey = "";
   #ranking = new AbortController();
@@ -54,6 +56,12 @@ export class FindingView {
     this.#renderTest();
   }
 
+  /** @param {Cohort[]} cohorts */
+  setCohorts(cohorts) {
+    this.#cohorts = cohorts;
+    this.#renderTest();
+  }
+
   /** @param {string} key */
   selectTest(key) {
     this.#selectedKey = key;
@@ -69,7 +77,9 @@ export class FindingView {
       setContent("finding-figures", ...createFigures(test));
       setContent(
         "chart",
-        test.series.length > 0 ? createChart(test, this.#decisions, getElement("chart").clientWidth) : "",
+        test.series.length > 0
+          ? createChart(test, selectDecisions(test, this.#decisions, this.#cohorts), getElement("chart").clientWidth)
+          : "",
         ...test.notes.map((note) => createElement("p", "caption", note)),
       );
       setContent(
@@ -111,7 +121,7 @@ export class FindingView {
       ]);
       setContent(
         "worst-robots",
-        rows.length > 0 ? createTable(["Worst robots", "Cohort", "Reported on this model"], rows) : "",
+        rows.length > 0 ? createTable(["Worst robots", "Cohort", "Reported in this rollout"], rows) : "",
       );
     };
     pollOnChange("worst robots", () => String(Math.floor(Date.now() / WORST_ROBOT_PERIOD_MILLIS)), refresh, signal);

@@ -82,7 +82,7 @@ function pollDetails(getStatus, getStateVersion, signal) {
   /** @type {Decision[]} */
   const decisions = [];
   ["model-labels", "reasons", "evidence", "timeline", "progress"].forEach((elementId) => setContent(elementId));
-  cohortMap.setCohorts([], []);
+  cohortMap.setCohorts([], [], getStatus());
   cohortMap.setDecisions([]);
 
   const refreshEvidence = async () => {
@@ -111,7 +111,8 @@ function pollDetails(getStatus, getStateVersion, signal) {
     ]);
     models = modelList.items;
     renderLabels(models.find(({ digest }) => digest === getStatus().model_digest)?.labels ?? []);
-    cohortMap.setCohorts(cohorts, models);
+    cohortMap.setCohorts(cohorts, models, getStatus());
+    finding.setCohorts(cohorts);
     setSiteNames([...new Set(cohorts.map(({ site }) => site))].sort());
   };
   const refreshProgress = async () => {

@@ -42,6 +42,13 @@ function createBadge(constant) {
   return createElement("span", `badge ${COLOR_CLASSES[constant]}`, formatConstant(constant));
 }
 
+/** @param {RolloutStatus} rollout */
+function createStateBadge(rollout) {
+  return rollout.state === "promoted" && rollout.assigned_cohort_count === 0 && rollout.old_arm_cohort_count === 0
+    ? createElement("span", "badge muted", "superseded")
+    : createBadge(rollout.state);
+}
+
 /**
  * @param {RolloutStatus[]} rollouts
  * @param {RolloutStatus | undefined} selected
@@ -49,7 +56,7 @@ function createBadge(constant) {
 export function renderRolloutList(rollouts, selected) {
   const links = rollouts.toReversed().map((rollout) => {
     const link = createLink(rollout.name, "rollout", rollout.name);
-    link.append(createBadge(rollout.state));
+    link.append(createStateBadge(rollout));
     link.setAttribute("aria-current", String(rollout === selected));
     return link;
   });
@@ -70,7 +77,7 @@ export function renderStatus(rollout) {
       "h1",
       "",
       `${rollout.name} `,
-      createBadge(rollout.state),
+      createStateBadge(rollout),
       ...warnings.flatMap((text) => (text ? [" ", createElement("span", "badge warning", text)] : [])),
     ),
     createElement(
@@ -84,9 +91,9 @@ export function renderStatus(rollout) {
   const figures = [
     createFigure(
       "Cohorts assigned the model",
-      `${formatCount(rollout.canary_cohort_count)} of ${formatCount(rollout.target_cohort_count)}`,
+      `${formatCount(rollout.assigned_cohort_count ?? rollout.canary_cohort_count)} of ${formatCount(rollout.target_cohort_count)}`,
     ),
-    createFigure("Robots assigned the model", formatCount(rollout.canary_robot_count)),
+    createFigure("Robots assigned the model", formatCount(rollout.assigned_robot_count ?? rollout.canary_robot_count)),
     createFigure(
       "Cohorts rolled back",
       formatCount(rollout.rolled_back_cohort_count),

@@ -60,6 +60,11 @@ public final class FeatureLevels {
         return getCommittedLevel(settings) >= SEVENTH;
     }
 
+    /** Returns whether partitions keep a robot's events in a repeated rollout apart from its earlier ones on that model. */
+    public static boolean separatesRepeatedRollouts(ClusterSettings settings) {
+        return getCommittedLevel(settings) >= SEVENTH;
+    }
+
     /** Returns whether a quorum confirmation lists the partitions that are down or slow. */
     public static boolean reportsUnavailablePartitions(ClusterSettings settings) {
         return getCommittedLevel(settings) >= SEVENTH;

@@ -42,4 +42,9 @@ public final class ModelDigests {
     public static long toModelId(String digest) {
         return digest.isEmpty() ? 0 : HexFormat.fromHexDigitsToLong(digest, 0, 16);
     }
+
+    /** Returns the id under which a partition keeps the events on a model that preceded its repeated rollout {@code rolloutId}. */
+    public static long toEarlierEventsId(long modelId, long rolloutId) {
+        return modelId ^ rolloutId;
+    }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param desiredModel digest of the model that the cohort should run
  * @param knownGoodModel digest of the model that the cohort reverts to
  * @param rollout name of the active rollout of which the cohort is a canary
+ * @param oldArmRollout name of the rollout whose probe or swap has the cohort on the old model
  */
 public record Cohort(
         int id,
@@ -22,4 +23,5 @@ public record Cohort(
         @Nullable String desiredModel,
         @Nullable String knownGoodModel,
         @Nullable String rollout,
-        List<String> labels) {}
+        List<String> labels,
+        @Nullable String oldArmRollout) {}

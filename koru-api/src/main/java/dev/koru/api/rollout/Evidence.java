@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param controlExposureSeconds as for the canaries
  * @param controlValue as for the canaries
  * @param controlBaseline as for the canaries
- * @param rateRatio canary over control, each relative to its baseline; without controls, canary over baseline
+ * @param rateRatio canary over control, each relative to its baseline; with few controls, and after the promotion, canary over baseline
  * @param rateRatioLower lower end of a descriptive 99% interval, which no decision uses
  * @param rateRatioUpper upper end of that interval; absent while unbounded
  * @param rollbackEvidence evidence of harm, scaled so that the gate rolls back at 1
@@ -102,6 +102,36 @@ public record Evidence(
             @Nullable Double controlRatio,
             long canaryEventCount,
             long controlEventCount) {}
+
+    public Evidence withWorstScopesOf(Evidence other) {
+        return new Evidence(
+                metric,
+                scope,
+                scopeName,
+                rule,
+                canaryEventCount,
+                canaryRawEventCount,
+                canaryExposureSeconds,
+                canaryValue,
+                canaryBaseline,
+                controlEventCount,
+                controlRawEventCount,
+                controlExposureSeconds,
+                controlValue,
+                controlBaseline,
+                rateRatio,
+                rateRatioLower,
+                rateRatioUpper,
+                rollbackEvidence,
+                advanceEvidence,
+                rateRatioLimit,
+                onsetAt,
+                rateRatioSinceOnset,
+                other.worstSites,
+                other.worstCohorts,
+                series,
+                notes);
+    }
 
     /** Formats a measured value with four significant digits, and with an exponent only if it is extreme. */
     public static String formatValue(double value) {

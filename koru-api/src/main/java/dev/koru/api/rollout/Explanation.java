@@ -31,7 +31,15 @@ public record Explanation(
      * @param oldModelCohortCount how many of the cohorts run the old model now
      * @param evidence the test that raised the suspicion
      */
-    public record Probe(Instant startedAt, int cohortCount, int oldModelCohortCount, Evidence evidence) {}
+    public record Probe(Instant startedAt, int cohortCount, int oldModelCohortCount, Evidence evidence) {
+        public Probe withEvidence(Evidence test) {
+            return new Probe(startedAt, cohortCount, oldModelCohortCount, test);
+        }
+    }
+
+    public Explanation withProbes(List<Probe> openProbes) {
+        return new Explanation(rollout, state, stage, verdict, reasons, dataAgeMillis, evidence, openProbes);
+    }
 
     public Explanation withDataAge(@Nullable Long ageMillis) {
         return new Explanation(rollout, state, stage, verdict, reasons, ageMillis, evidence, probes);

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param awaitingAcknowledgement whether a cohort rollback holds the rollout until an operator acknowledges it
  * @param watchedUntil end of the gate's watch; absent unless the rollout is promoted and still watched
  * @param omittedCohorts only in the response to a rollback: the cohorts that it covers and that keep the model, because they have no fallback or, if the request selects cohorts, because another decision assigns the model
+ * @param assignedCohortCount cohorts that the rollout assigns its model now: without those that a probe or swap has on the old model, or a later rollout on its own
+ * @param assignedRobotCount robots of those cohorts
  */
 public record RolloutStatus(
         String id,
@@ -55,7 +57,9 @@ public record RolloutStatus(
         int oldArmCohortCount,
         boolean awaitingAcknowledgement,
         @Nullable Instant watchedUntil,
-        List<String> omittedCohorts) {
+        List<String> omittedCohorts,
+        @Nullable Integer assignedCohortCount,
+        @Nullable Integer assignedRobotCount) {
     public RolloutStatus withOmittedCohorts(List<String> cohortNames) {
         return new RolloutStatus(
                 id,
@@ -82,6 +86,8 @@ public record RolloutStatus(
                 oldArmCohortCount,
                 awaitingAcknowledgement,
                 watchedUntil,
-                cohortNames);
+                cohortNames,
+                assignedCohortCount,
+                assignedRobotCount);
     }
 }

@@ -98,6 +98,8 @@ class RevisionRetriesTest {
                 0,
                 false,
                 null,
-                List.of());
+                List.of(),
+                2,
+                20);
     }
 }

@@ -13,7 +13,9 @@ import dev.koru.cli.common.TextFormats;
 import dev.koru.cli.common.TextTable;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +30,17 @@ final class ExplainCommand extends RolloutTargetCommand {
     private static final int MAX_DETAILED_ALARM_COUNT = 5;
     private static final int WORST_ROBOT_COUNT = 5;
 
+    /** From this many reported events and this multiple of the baseline, a test without an alarm names where they were. */
+    private static final int MIN_EXCESS_EVENT_COUNT = 10;
+
+    private static final int MIN_EXCESS_RATIO = 5;
+
     private static final String LEGEND = """
 
             CANARY and CONTROL are counted (and reported) events in working robot-time, or else completions per working hour, the
             mean value, or the share beyond the limit. The arms have different cohorts, so each has a BASELINE: what its own past
             predicts. RATIO is (CANARY / BASELINE) over (CONTROL / BASELINE), with a descriptive 99% INTERVAL. If the controls'
-            baseline is under 3 events, as after a promotion, it is CANARY / BASELINE alone.
+            baseline is under 3 events, and after the promotion, it is CANARY / BASELINE alone.
             The gate rolls back when HARM reaches 100%. A stage with limits passes only when every NO HARM has reached 100%.
             """;
 
@@ -54,6 +61,7 @@ final class ExplainCommand extends RolloutTargetCommand {
                         || test.rollbackEvidence() >= NOTABLE_EVIDENCE)
                 .sorted(Comparator.comparingDouble(Evidence::rollbackEvidence).reversed())
                 .toList();
+        Set<String> detailedTests = new HashSet<>();
         return "Rollout " + explanation.rollout() + " is " + TextFormats.formatValue(explanation.state()) + " in stage "
                 + explanation.stage() + ". Verdict: " + TextFormats.formatValue(explanation.verdict()) + "."
                 + (explanation.dataAgeMillis() == null
@@ -68,11 +76,21 @@ final class ExplainCommand extends RolloutTargetCommand {
                                 .toList()))
                 + Stream.concat(
                                 explanation.probes().stream().map(Explanation.Probe::evidence),
-                                shown.stream().filter(test -> test.rule() != null))
+                                shown.stream().filter(test -> test.rule() != null || hasExcessEvents(test)))
+                        .filter(test -> detailedTests.add(test.metric() + " " + formatScope(test)))
                         .limit(MAX_DETAILED_ALARM_COUNT)
                         .map(test -> formatAlarm(test, client))
                         .collect(Collectors.joining())
                 + (shown.isEmpty() ? "" : "\n" + formatEvidence(shown) + LEGEND);
+    }
+
+    /** The debounce counts one robot's flood as a few events, which need not raise an alarm. */
+    private static boolean hasExcessEvents(Evidence test) {
+        return test.canaryValue() == null
+                && requireNonNullElse(test.canaryRawEventCount(), 0L)
+                        >= Math.max(
+                                MIN_EXCESS_EVENT_COUNT,
+                                MIN_EXCESS_RATIO * requireNonNullElse(test.canaryBaseline(), 0.0));
     }
 
     private static String formatEvidence(List<Evidence> tests) {
@@ -142,7 +160,7 @@ final class ExplainCommand extends RolloutTargetCommand {
                     .items()
                     .stream()
                     .map(robot -> robot.robotId() + " at " + robot.site() + ": " + robot.eventCount()
-                            + " reported on this model")
+                            + " reported in this rollout")
                     .toList();
         } catch (ApiException e) {
             return e.code() == ErrorCode.INVALID ? List.of() : List.of("unavailable: " + e.getMessage());

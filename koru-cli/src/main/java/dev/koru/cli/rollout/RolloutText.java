@@ -1,5 +1,7 @@
 package dev.koru.cli.rollout;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.koru.api.ApiException;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.rollout.RolloutProgress;
@@ -30,7 +32,9 @@ final class RolloutText {
         appendField(
                 text,
                 "Desired",
-                TextFormats.formatCount(status.canaryRobotCount(), "robot") + " in " + status.canaryCohortCount()
+                TextFormats.formatCount(
+                                requireNonNullElse(status.assignedRobotCount(), status.canaryRobotCount()), "robot")
+                        + " in " + requireNonNullElse(status.assignedCohortCount(), status.canaryCohortCount())
                         + " of "
                         + TextFormats.formatCount(status.targetCohortCount(), "cohort") + " on the model; "
                         + TextFormats.formatCount(status.rolledBackCohortCount(), "cohort")

@@ -373,12 +373,12 @@ record ClusterDescriber(
 
     private void addBaselineWarning(List<String> warnings) {
         Inventory inventory = local.state().getInventory();
-        long cohortCount = IntStream.range(0, inventory.getCohortRobotCountsCount())
-                .filter(cohortId -> inventory.getCohortRobotCounts(cohortId) > 0)
-                .filter(cohortId -> Lineages.getLineage(local.state().getLineages(), cohortId)
-                                .getPromotionsCount()
-                        == 0)
-                .count();
+        long cohortCount =
+                Cohorts.subtract(Cohorts.findOccupied(inventory), Cohorts.findCacheCohorts(local.state())).stream()
+                        .filter(cohortId -> Lineages.getLineage(local.state().getLineages(), cohortId)
+                                        .getPromotionsCount()
+                                == 0)
+                        .count();
         if (cohortCount > 0) {
             warnings.add(
                     cohortCount + " cohorts have no known-good model, so their robots keep the models that they have."

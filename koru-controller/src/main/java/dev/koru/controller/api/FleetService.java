@@ -28,6 +28,7 @@ import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.FleetChange;
 import dev.koru.protocol.wire.FleetTable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -165,6 +166,10 @@ public final class FleetService implements FleetApi {
         Assignments assignments = DesiredStates.buildAssignments(state);
         Map<Long, String> rolloutNames = Rollouts.listActive(state).stream()
                 .collect(Collectors.toMap(RolloutRecord::getId, RolloutRecord::getName));
+        Map<Integer, String> oldArmRolloutNames = new HashMap<>();
+        state.getRolloutsList()
+                .forEach(rollout -> rollout.getOldArmCohortIdsList()
+                        .forEach(cohortId -> oldArmRolloutNames.put(cohortId, rollout.getName())));
         List<Cohort> cohorts = new ArrayList<>();
         for (FleetTable.Cohort cohort : table.getCohortsList()) {
             int cohortId = cohorts.size();
@@ -179,7 +184,8 @@ public final class FleetService implements FleetApi {
                     DesiredStates.findDesiredDigest(desired).orElse(null),
                     desired.hasKnownGood() ? desired.getKnownGood().getDigest() : null,
                     rolloutNames.get(desired.getRolloutId()),
-                    Cohorts.getLabels(state.getInventory(), cohortId)));
+                    Cohorts.getLabels(state.getInventory(), cohortId),
+                    oldArmRolloutNames.get(cohortId)));
         }
         return cohorts;
     }

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Saves the worst robots of each rollout that had a rollback, once the gate has stopped monitoring it. The partitions'
- * counts grow with a retry and expire with later models. Runs on the replica's event loop.
+ * counts expire with later models. Runs on the replica's event loop.
  */
 public final class RankingRecorder {
     private static final Logger LOG = LoggerFactory.getLogger(RankingRecorder.class);

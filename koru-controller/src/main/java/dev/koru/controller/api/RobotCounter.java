@@ -13,8 +13,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Sums what the partitions last published about their robots, by site or by cohort. */
 final class RobotCounter {
@@ -22,8 +24,14 @@ final class RobotCounter {
     private final ModelNames models;
     private final Map<Integer, List<ObservedModels.Count>> countsByCohort;
 
+    /** By cohort id. */
+    private final int[] robotCounts;
+
     RobotCounter(ControllerState state, List<ObservedModels> observed) {
         inventory = state.getInventory();
+        robotCounts = inventory.getCohortRobotCountsList().stream()
+                .mapToInt(Integer::intValue)
+                .toArray();
         models = new ModelNames(state);
         countsByCohort = observed.stream()
                 .flatMap(partition -> partition.getCountsList().stream())
@@ -54,6 +62,14 @@ final class RobotCounter {
         statuses.outdatedRows().values().forEach(robot -> addOfflineCount(robot, -1));
     }
 
+    void omitSiteCaches(Set<Integer> robotIds) {
+        robotIds.forEach(robotId -> robotCounts[inventory.getTable().getRobotCohortIds(robotId)]--);
+    }
+
+    private BitSet findOccupiedCohorts() {
+        return Cohorts.toSet(IntStream.range(0, robotCounts.length).filter(cohortId -> robotCounts[cohortId] > 0));
+    }
+
     private void addOfflineCount(RobotStatusPage.Robot robot, int count) {
         countsByCohort
                 .computeIfAbsent(robot.getCohortId(), absent -> new ArrayList<>())
@@ -64,7 +80,7 @@ final class RobotCounter {
     }
 
     List<RobotCounts> countSites() {
-        Map<String, List<Integer>> cohortIdsBySite = Cohorts.findOccupied(inventory).stream()
+        Map<String, List<Integer>> cohortIdsBySite = findOccupiedCohorts().stream()
                 .boxed()
                 .collect(Collectors.groupingBy(
                         id -> Cohorts.getSite(inventory.getTable(), id).getName(), TreeMap::new, Collectors.toList()));
@@ -74,7 +90,7 @@ final class RobotCounter {
     }
 
     List<RobotCounts> countCohorts(BitSet cohortIds) {
-        return Cohorts.intersect(cohortIds, Cohorts.findOccupied(inventory)).stream()
+        return Cohorts.intersect(cohortIds, findOccupiedCohorts()).stream()
                 .mapToObj(cohortId -> sumCohorts(List.of(cohortId), false))
                 .toList();
     }
@@ -84,7 +100,7 @@ final class RobotCounter {
                 .flatMap(id -> countsByCohort.getOrDefault(id, List.of()).stream())
                 .toList();
         int robotCount =
-                cohortIds.stream().mapToInt(inventory::getCohortRobotCounts).sum();
+                cohortIds.stream().mapToInt(cohortId -> robotCounts[cohortId]).sum();
         int connectedCount = counts.stream()
                 .mapToInt(ObservedModels.Count::getConnectedRobotCount)
                 .sum();
@@ -108,10 +124,10 @@ final class RobotCounter {
     }
 
     private List<RobotCounts.ModelCount> countModels(List<ObservedModels.Count> counts) {
-        Map<Long, Integer> robotCounts = new TreeMap<>();
-        counts.forEach(count -> robotCounts.merge(
+        Map<Long, Integer> countsByModel = new TreeMap<>();
+        counts.forEach(count -> countsByModel.merge(
                 count.getModelId(), count.getConnectedRobotCount() + count.getOfflineRobotCount(), Integer::sum));
-        return robotCounts.entrySet().stream()
+        return countsByModel.entrySet().stream()
                 .filter(entry -> entry.getValue() > 0)
                 .map(entry -> new RobotCounts.ModelCount(
                         models.getName(entry.getKey()), models.findDigest(entry.getKey()), entry.getValue()))

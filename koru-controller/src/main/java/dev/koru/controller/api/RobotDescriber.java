@@ -88,6 +88,11 @@ final class RobotDescriber {
         if (!robot.hasStatus() && !Enrollments.isEnrolled(state, robot.getRobotId())) {
             return "not yet enrolled";
         }
+        if (!robot.hasStatus()
+                && state.getSettings().getSiteCachesList().stream()
+                        .anyMatch(cache -> cache.getRobotName().equals(getRobotName(robot.getRobotId())))) {
+            return "a site cache, which sends no status";
+        }
         return robot.getDuplicated()
                 ? DUPLICATE_CAUSE
                 : toNullIfEmpty(explainCause(robot.getStatus().getCause()));

@@ -15,6 +15,7 @@ import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Metrics;
 import dev.koru.controller.state.MoveDestinations;
 import dev.koru.controller.state.Rollouts;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.IngestRequest;
@@ -120,8 +121,40 @@ record RobotRanker(PartitionCaller partitions, ControllerState state, RolloutRec
     }
 
     private CompletableFuture<List<WorstRobots.Robot>> fetchRobots(String metric, BitSet cohortIds, int limit) {
+        return Futures.collectResults(
+                        List.copyOf(groupByEventsId(cohortIds).entrySet()),
+                        group -> fetchRobots(metric, group.getKey(), group.getValue(), limit))
+                .thenApply(groups -> selectWorst(groups.stream().flatMap(List::stream), limit));
+    }
+
+    /** Groups cohorts by the id of their events in this rollout, which the next rollout of the model has changed. */
+    private Map<Long, BitSet> groupByEventsId(BitSet cohortIds) {
+        String digest = rollout.getModel().getDigest();
+        long modelId = ModelDigests.toModelId(digest);
+        Map<Long, BitSet> groups = new TreeMap<>();
+        BitSet remainingIds = (BitSet) cohortIds.clone();
+        if (FeatureLevels.separatesRepeatedRollouts(state.getSettings())) {
+            state.getRolloutsList().stream()
+                    .dropWhile(other -> other.getId() != rollout.getId())
+                    .skip(1)
+                    .filter(later -> Rollouts.hasModel(later, digest))
+                    .forEach(later -> {
+                        BitSet targets = Rollouts.getTargetCohorts(later);
+                        groups.put(
+                                ModelDigests.toEarlierEventsId(modelId, later.getId()),
+                                Cohorts.intersect(remainingIds, targets));
+                        remainingIds.andNot(targets);
+                    });
+        }
+        groups.put(modelId, remainingIds);
+        groups.values().removeIf(BitSet::isEmpty);
+        return groups;
+    }
+
+    private CompletableFuture<List<WorstRobots.Robot>> fetchRobots(
+            String metric, long eventsId, BitSet cohortIds, int limit) {
         WorstRobotsQuery query = WorstRobotsQuery.newBuilder()
-                .setModelId(ModelDigests.toModelId(rollout.getModel().getDigest()))
+                .setModelId(eventsId)
                 .setMetricId(Metrics.getEventDefinition(state, metric).getId())
                 .setStartEpochMillis(rollout.getStartEpochMillis())
                 .setLimit(limit)

@@ -73,8 +73,9 @@ public final class RobotService implements RobotApi {
                 ? counter.selectCohortsWithAbsentRobots(cohortIds)
                 : counter.selectIncompleteCohorts(cohortIds);
         return FormerStatuses.fetchStatuses(createReader(state), queriedCohortIds)
-                .thenApply(statuses -> {
+                .thenCombine(fetchCacheIds(state, queriedCohortIds), (statuses, cacheIds) -> {
                     counter.applyFormerStatuses(statuses);
+                    counter.omitSiteCaches(cacheIds);
                     return query.site() == null ? counter.countSites() : counter.countCohorts(cohortIds);
                 });
     }
@@ -87,12 +88,16 @@ public final class RobotService implements RobotApi {
                             .filter(cohortId -> query.cohortId() == null || query.cohortId() == cohortId));
             RobotStatusReader reader = createReader(state);
             boolean needsConnection = query.state() == LiveState.CONNECTED || query.state() == LiveState.STUCK;
-            return FormerStatuses.fetchStatuses(reader, needsConnection ? new BitSet() : cohortIds)
-                    .thenCompose(formerStatuses -> reader.queryOwnPartitions(
+            BitSet absentCohortIds = needsConnection ? new BitSet() : cohortIds;
+            CompletableFuture<Set<Integer>> fetchedCacheIds = fetchCacheIds(state, absentCohortIds);
+            return FormerStatuses.fetchStatuses(reader, absentCohortIds)
+                    .thenCompose(formerStatuses -> fetchedCacheIds.thenCompose(cacheIds -> reader.queryOwnPartitions(
                                     cohortIds,
                                     convertQuery(
-                                            query, formerStatuses.lastRows().size()))
-                            .thenApply(page -> buildPage(state, query, page, formerStatuses)));
+                                                    query,
+                                                    formerStatuses.lastRows().size())
+                                            .addAllExcludedRobotIds(cacheIds))
+                            .thenApply(page -> buildPage(state, query, page, formerStatuses))));
         });
     }
 
@@ -150,6 +155,14 @@ public final class RobotService implements RobotApi {
             case OFFLINE -> converted.setConnected(false).setEverConnected(true);
             case NEVER_CONNECTED -> converted.setEverConnected(false);
         };
+    }
+
+    /** A site cache sends no status, and would look like a robot that never connected. */
+    private CompletableFuture<Set<Integer>> fetchCacheIds(ControllerState state, BitSet cohortIds) {
+        return state.getSettings().getSiteCachesCount() == 0
+                ? CompletableFuture.completedFuture(Set.of())
+                : StatuslessRobots.fetchRobots(createReader(state), cohortIds)
+                        .thenApply(StatuslessRobots::siteCacheIds);
     }
 
     private RobotStatusReader createReader(ControllerState state) {

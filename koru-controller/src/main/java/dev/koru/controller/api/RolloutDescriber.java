@@ -8,6 +8,7 @@ import dev.koru.controller.gate.StageTimeouts;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.Lineages;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredDocuments;
 import java.time.Instant;
@@ -32,6 +33,7 @@ record RolloutDescriber(ControllerState state, Map<Long, Explanation> explanatio
         if (rollout.getState() == RolloutRecord.State.ROLLED_BACK) {
             rolledBack.or(Rollouts.getExposedCohorts(rollout));
         }
+        BitSet assigned = findAssignedCohorts(rollout);
         Explanation explanation = explanations.get(rollout.getId());
         return new RolloutStatus(
                 Rollouts.formatId(rollout),
@@ -60,13 +62,25 @@ record RolloutDescriber(ControllerState state, Map<Long, Explanation> explanatio
                 rollout.getOldArmCohortIdsCount(),
                 Rollouts.hasUnacknowledgedRollback(rollout),
                 Rollouts.isWatched(rollout) ? Instant.ofEpochMilli(rollout.getWatchEndEpochMillis()) : null,
-                List.of());
+                List.of(),
+                assigned.cardinality(),
+                Cohorts.countRobots(state.getInventory(), assigned));
+    }
+
+    private BitSet findAssignedCohorts(RolloutRecord rollout) {
+        BitSet cohortIds = Rollouts.getCandidateCohorts(rollout);
+        if (!Rollouts.isActive(rollout)) {
+            cohortIds.and(Lineages.findCohorts(
+                    state.getLineages(), lineage -> Lineages.getPromotingRolloutId(lineage) == rollout.getId()));
+            Rollouts.listActive(state).forEach(active -> cohortIds.andNot(Rollouts.getCandidateCohorts(active)));
+        }
+        return cohortIds;
     }
 
     Explanation explainRollout(String nameOrId) {
         RolloutRecord rollout = Rollouts.getRollout(state, nameOrId);
         SavedFindings findings = new SavedFindings(state, rollout);
         Explanation current = explanations.get(rollout.getId());
-        return current == null ? findings.explainOutcome() : findings.addAlarms(current);
+        return current == null ? findings.explainOutcome() : findings.addAlarms(findings.restoreWorstScopes(current));
     }
 }

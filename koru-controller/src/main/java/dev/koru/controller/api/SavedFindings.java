@@ -14,6 +14,7 @@ import dev.koru.controller.state.Rollouts;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,6 +83,28 @@ final class SavedFindings {
         return explanation.withEvidence(Stream.concat(
                         tests.values().stream(),
                         explanation.evidence().stream().filter(test -> !tests.containsKey(getTestKey(test))))
+                .toList());
+    }
+
+    /**
+     * Gives each open probe of a measured metric the worst sites and cohorts of its start, if that had any. The sums of such a
+     * metric are not kept by model, so a harmed cohort looks healthy once the probe has it on the old model.
+     */
+    Explanation restoreWorstScopes(Explanation explanation) {
+        Map<List<Object>, Evidence> suspicions = new HashMap<>();
+        decisions.stream()
+                .filter(decision -> decision.getKind() == Kind.PROBE_START)
+                .flatMap(decision -> describer.describeDecision(decision).stream())
+                .forEach(test -> suspicions.put(getTestKey(test), test));
+        return explanation.withProbes(explanation.probes().stream()
+                .map(probe -> {
+                    Evidence suspicion = suspicions.get(getTestKey(probe.evidence()));
+                    return suspicion == null
+                                    || !suspicion.series().isEmpty()
+                                    || suspicion.worstCohorts().isEmpty()
+                            ? probe
+                            : probe.withEvidence(probe.evidence().withWorstScopesOf(suspicion));
+                })
                 .toList());
     }
 

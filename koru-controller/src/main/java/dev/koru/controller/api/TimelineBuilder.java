@@ -11,6 +11,7 @@ import dev.koru.controller.state.Rollouts;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.RobotStatusPage;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +19,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** Matches one robot's model changes with the decisions that caused them. */
 final class TimelineBuilder {
@@ -55,7 +55,6 @@ final class TimelineBuilder {
     /** {@code records} has one element for each partition to which the robot has belonged. */
     RobotTimeline buildTimeline(List<RobotStatusPage.Robot> records) {
         List<RobotStatusPage.ModelChange> changes = TimelineMerger.mergeChanges(records);
-        Map<Integer, List<DecisionRecord>> decisionsByCohortId = new HashMap<>();
         return new RobotTimeline(
                 records.stream()
                         .filter(record -> cohortId != Cohorts.RETIRED && record.getCohortId() == cohortId)
@@ -66,29 +65,68 @@ final class TimelineBuilder {
                                         .orElse(record))
                         .map(new RobotDescriber(state)::describeRobot)
                         .orElse(null),
-                IntStream.range(0, changes.size())
-                        .mapToObj(index -> describeChange(
-                                changes.get(index),
-                                index == 0 ? 0 : changes.get(index - 1).getModelId(),
-                                decisionsByCohortId.computeIfAbsent(
-                                        changes.get(index).getCohortId(), this::listDecisions)))
-                        .toList());
+                describeChanges(changes));
+    }
+
+    private List<RobotTimeline.ModelStart> describeChanges(List<RobotStatusPage.ModelChange> changes) {
+        Map<Integer, List<DecisionRecord>> decisionsByCohortId = new HashMap<>();
+        List<RobotTimeline.ModelStart> starts = new ArrayList<>();
+        long previousModelId = 0;
+        Optional<DecisionRecord> cause = Optional.empty();
+        for (RobotStatusPage.ModelChange change : changes) {
+            List<DecisionRecord> decisions =
+                    decisionsByCohortId.computeIfAbsent(change.getCohortId(), this::listDecisions);
+            cause = findCause(
+                    change,
+                    previousModelId,
+                    decisions,
+                    cause.map(decisions::indexOf).orElse(-1));
+            starts.add(describeChange(change, cause, decisions));
+            previousModelId = change.getModelId();
+        }
+        return starts;
+    }
+
+    /**
+     * A decision within the margin of a change may have followed it, and a probe leaves some of its cohorts on their model. So
+     * of the decisions that the robot had not obeyed yet, one that certainly asked for the change prevails, and else the first
+     * within the margin.
+     */
+    private Optional<DecisionRecord> findCause(
+            RobotStatusPage.ModelChange change,
+            long previousModelId,
+            List<DecisionRecord> decisions,
+            int previousCauseIndex) {
+        long changeMillis = 1000 * change.getEpochSeconds();
+        // What preceded the last assignment of the previous model cannot have ended it.
+        int firstIndex = findLast(decisions, changeMillis, decision -> startsCandidate(decision, previousModelId))
+                .map(decisions::indexOf)
+                .orElse(0);
+        Predicate<DecisionRecord> fitsChange = decision -> startsCandidate(decision, change.getModelId())
+                || (getCandidateId(decision) == previousModelId && FROM_CANDIDATE.contains(decision.getKind()));
+        long maxMillis = changeMillis + CLOCK_MARGIN_MILLIS;
+        return findLast(decisions.subList(firstIndex, decisions.size()), maxMillis, fitsChange)
+                .map(last -> {
+                    List<DecisionRecord> pending = decisions.stream()
+                            .skip(Math.max(firstIndex, previousCauseIndex + 1))
+                            .filter(fitsChange.and(decision -> decision.getRolloutIndex() == last.getRolloutIndex()))
+                            .toList();
+                    return findLast(pending, changeMillis, decision -> !isInBothDirections(decision))
+                            .or(() -> pending.stream()
+                                    .filter(decision ->
+                                            Math.abs(getEffectiveMillis(decision.getOrigin()) - changeMillis)
+                                                    <= CLOCK_MARGIN_MILLIS)
+                                    .findFirst())
+                            .orElse(last);
+                });
+    }
+
+    private static boolean isInBothDirections(DecisionRecord decision) {
+        return TO_CANDIDATE.contains(decision.getKind()) && FROM_CANDIDATE.contains(decision.getKind());
     }
 
     private RobotTimeline.ModelStart describeChange(
-            RobotStatusPage.ModelChange change, long previousModelId, List<DecisionRecord> decisions) {
-        Instant time = Instant.ofEpochSecond(change.getEpochSeconds());
-        long maxEpochMillis = time.toEpochMilli() + CLOCK_MARGIN_MILLIS;
-        // What preceded the last assignment of the previous model cannot have ended it.
-        int firstIndex = findLast(decisions, maxEpochMillis, decision -> startsCandidate(decision, previousModelId))
-                .map(decisions::indexOf)
-                .orElse(0);
-        Optional<DecisionRecord> cause = findLast(
-                decisions.subList(firstIndex, decisions.size()),
-                maxEpochMillis,
-                decision -> startsCandidate(decision, change.getModelId())
-                        || (getCandidateId(decision) == previousModelId
-                                && FROM_CANDIDATE.contains(decision.getKind())));
+            RobotStatusPage.ModelChange change, Optional<DecisionRecord> cause, List<DecisionRecord> decisions) {
         Optional<DecisionRecord> approval = cause.filter(found -> startsCandidate(found, change.getModelId()))
                 .flatMap(found -> findLast(
                         decisions,
@@ -96,7 +134,7 @@ final class TimelineBuilder {
                         decision -> decision.getKind() == DecisionRecord.Kind.APPROVE
                                 && decision.getRolloutIndex() == found.getRolloutIndex()));
         return new RobotTimeline.ModelStart(
-                time,
+                Instant.ofEpochSecond(change.getEpochSeconds()),
                 models.getName(change.getModelId()),
                 models.findDigest(change.getModelId()),
                 cause.map(decision -> getRollout(decision).getName()).orElse(null),

@@ -13,6 +13,7 @@ import dev.koru.controller.state.RecoveryControl;
 import dev.koru.controller.state.ReturnedRollouts;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.count.CriticalMetrics;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.CriticalMetric;
 import dev.koru.protocol.wire.MonitoredRollouts;
@@ -70,6 +71,18 @@ final class ViewBuilder {
                     .setStageIndex(rollout.getStageIndex())
                     .addAllRolledBackCohortIds(rollout.getRolledBackCohortIdsList())
                     .addAllCriticalMetrics(listCriticalMetrics(state, rollout)));
+        }
+        if (FeatureLevels.separatesRepeatedRollouts(state.getSettings())) {
+            Rollouts.listActive(state).stream()
+                    .filter(rollout -> state.getRolloutsList().stream()
+                            .anyMatch(other -> other.getId() != rollout.getId()
+                                    && Rollouts.hasModel(
+                                            other, rollout.getModel().getDigest())))
+                    .forEach(rollout -> rollouts.addRepeatedRolloutsBuilder()
+                            .setRolloutId(rollout.getId())
+                            .setModelId(
+                                    ModelDigests.toModelId(rollout.getModel().getDigest()))
+                            .addAllCohortIds(Cohorts.toList(Rollouts.getTargetCohorts(rollout))));
         }
         return rollouts.build();
     }

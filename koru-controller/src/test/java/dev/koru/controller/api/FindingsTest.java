@@ -11,7 +11,10 @@ import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.rollout.Evidence;
 import dev.koru.api.rollout.Explanation;
+import dev.koru.api.rollout.RollbackRequest;
+import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutState;
+import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.api.webhook.WebhookBatch;
 import dev.koru.api.webhook.WebhookSpec;
 import dev.koru.controller.testing.ControllerCluster;
@@ -72,6 +75,26 @@ class FindingsTest {
                 .filteredOn(test -> test.rule() != null)
                 .extracting(Evidence::metric)
                 .contains("takeover");
+    }
+
+    @Test
+    void assignedCountsOmitTheOldArmOfAProbeAndTheCanariesOfALaterRollout() {
+        cluster.startRelease();
+        RolloutStatus promoted = cluster.awaitRelease(status -> status.state() == RolloutState.PROMOTED);
+        assertThat(promoted.assignedRobotCount()).isEqualTo(promoted.canaryRobotCount());
+        cluster.registerModel("v3", false);
+        RolloutStatus next = cluster.startRollout(
+                RolloutSpec.of("next", "v3", List.of(ControllerCluster.FIRST_STAGE, ControllerCluster.LAST_STAGE), 1L));
+        assertThat(cluster.getReleaseStatus().assignedRobotCount())
+                .isEqualTo(promoted.canaryRobotCount() - next.canaryRobotCount());
+        cluster.mutate(
+                (api, context) -> api.rollouts().rollBack(context, "next", new RollbackRequest(List.of(), null)));
+        cluster.runSeconds(300);
+
+        cluster.getEdge().setTakeoverFactors(cohortId -> cohortId < Inventories.COHORTS_PER_SITE ? 12 : 1);
+        RolloutStatus probed = cluster.awaitRelease(status -> status.oldArmCohortCount() > 0);
+
+        assertThat(probed.assignedCohortCount()).isEqualTo(promoted.canaryCohortCount() - probed.oldArmCohortCount());
     }
 
     @Test

@@ -169,6 +169,7 @@ public final class DetectorSet implements CountListener {
     @Override
     public void onRobotChange(int cohort) {
         context.workLog.startCohort(cohort);
+        context.chartLog.onRobotChange(cohort);
         grossHarm.addEarlierTotals(cohort);
         context.assignments.extendWashout(cohort);
         cusumDetector.checkWorkingCount(cohort);
@@ -181,8 +182,10 @@ public final class DetectorSet implements CountListener {
     }
 
     public void runDueChecks() {
-        context.workLog.recordSample(
-                context.stage.isPromoted() ? CusumDetector.WINDOW_MILLIS : STAGE_SAMPLE_INTERVAL_MILLIS);
+        long sampleIntervalMillis =
+                context.stage.isPromoted() ? CusumDetector.WINDOW_MILLIS : STAGE_SAMPLE_INTERVAL_MILLIS;
+        context.workLog.recordSample(sampleIntervalMillis);
+        context.chartLog.recordSample(sampleIntervalMillis);
         warmUpClock.advanceTime();
         allDetectors.forEach(this::collectFindings);
         boolean windowEnded = context.getTimeMillis() / CusumDetector.WINDOW_MILLIS > windowNumber;

@@ -54,7 +54,7 @@ public final class DenseArms {
         return isMean(metric) || metric.getId() == BuiltInMetrics.WORKING_SHARE ? denominator : expectedNumerator;
     }
 
-    static boolean isMean(MetricDefinition metric) {
+    public static boolean isMean(MetricDefinition metric) {
         return metric.getKind() == MetricDefinition.Kind.KIND_VALUES && !Tolerances.isShare(metric);
     }
 }

@@ -10,10 +10,17 @@ import dev.koru.gate.state.Experiment;
 import dev.koru.gate.state.Finding;
 import dev.koru.gate.state.RolloutContext;
 import dev.koru.protocol.wire.Evidence;
+import dev.koru.protocol.wire.Scope;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a scope and metric for operators. No decision depends on these figures. */
@@ -91,14 +98,43 @@ public final class EvidenceBuilder {
         if (experiment != null && origin != null) {
             RankSample sample = new RankSample(experiment.getPeriod(), origin, metric, context.selectTested(scope));
             DenseArms.describeArms(evidence, layout.getMetric(metric), sample.sumArm(true), sample.sumArm(false));
-            if (detailed) {
-                ToDoubleFunction<Evidence.Contribution> harm =
-                        contribution -> Tolerances.getHarmSign(layout.getMetric(metric)) * contribution.getRatio();
-                evidence.addAllWorstSites(selectWorst(sample.listContributions(layout::getSite), harm))
-                        .addAllWorstCohorts(selectWorst(sample.listContributions(cohort -> cohort), harm));
-            }
+        }
+        if (detailed) {
+            addWorstScopes(evidence, scope, metric, experiment);
         }
         return evidence;
+    }
+
+    /** A probe can have taken the harmed cohort off the candidate, so the stage's canaries are ranked beside its arm. */
+    private void addWorstScopes(Evidence.Builder evidence, int scope, int metric, @Nullable Experiment experiment) {
+        List<RankSample> samples = Stream.concat(
+                        Stream.ofNullable(experiment), Stream.of(context.stage.getExperiment()))
+                .distinct()
+                .flatMap(source -> Stream.ofNullable(source.findDenseOrigin())
+                        .map(origin -> new RankSample(source.getPeriod(), origin, metric, context.selectTested(scope))))
+                .toList();
+        evidence.addAllWorstSites(selectHarmed(samples, metric, layout::getSite))
+                .addAllWorstCohorts(selectHarmed(samples, metric, cohort -> cohort));
+    }
+
+    /** Omits the changes that the last stage with controls would certify, and counts within their noise. */
+    private List<Evidence.Contribution> selectHarmed(
+            List<RankSample> samples, int metric, IntUnaryOperator scopeOfCohort) {
+        int sign = Tolerances.getHarmSign(layout.getMetric(metric));
+        double minHarm = sign * Tolerances.getLimitRatio(layout.getMetric(metric), false);
+        ToDoubleFunction<Evidence.Contribution> harm = contribution -> sign * contribution.getRatio();
+        Map<Scope, Evidence.Contribution> worstByScope = samples.stream()
+                .flatMap(sample -> sample.listContributions(scopeOfCohort).stream())
+                .filter(contribution -> harm.applyAsDouble(contribution) > minHarm)
+                .filter(contribution -> DenseArms.isMean(layout.getMetric(metric))
+                        || Math.abs((double) contribution.getEventCount() - contribution.getExpectedCount())
+                                > INTERVAL_DEVIATIONS * Math.sqrt(contribution.getExpectedCount()))
+                .collect(Collectors.toMap(
+                        Evidence.Contribution::getScope,
+                        contribution -> contribution,
+                        BinaryOperator.maxBy(Comparator.comparingDouble(harm)),
+                        LinkedHashMap::new));
+        return selectWorst(List.copyOf(worstByScope.values()), harm);
     }
 
     public Evidence.Builder createRow(int scope, int metric) {
@@ -108,7 +144,7 @@ public final class EvidenceBuilder {
                 .setMetricName(layout.getMetric(metric).getName());
     }
 
-    static List<Evidence.Contribution> selectWorst(
+    private static List<Evidence.Contribution> selectWorst(
             List<Evidence.Contribution> contributions, ToDoubleFunction<Evidence.Contribution> harm) {
         return contributions.stream()
                 .sorted(Comparator.comparingDouble(harm).reversed())
@@ -116,16 +152,19 @@ public final class EvidenceBuilder {
                 .toList();
     }
 
-    public static void describeIncidents(Evidence.Builder evidence, Evidence.Arm canary, Evidence.Arm control) {
+    public void describeIncidents(Evidence.Builder evidence, Evidence.Arm canary, Evidence.Arm control) {
         evidence.setCanary(canary).setControl(control);
         if (canary.getExpectedCount() > 0) {
             double count = (double) canary.getEventCount();
+            // After the promotion, the controls are late switches and probes, which cover other times than the
+            // canaries.
+            boolean hasControls = !context.stage.isPromoted() && control.getExpectedCount() >= MIN_CONTROL_EVENT_COUNT;
             double expectedCount = canary.getExpectedCount()
-                    * computeControlLevel((double) control.getEventCount(), control.getExpectedCount());
+                    * (hasControls
+                            ? computeControlLevel((double) control.getEventCount(), control.getExpectedCount())
+                            : 1);
             double variance = 1 / (count + 0.5)
-                    + (control.getExpectedCount() < MIN_CONTROL_EVENT_COUNT
-                            ? StageSchedule.DRIFT_VARIANCE
-                            : 1 / ((double) control.getEventCount() + 0.5));
+                    + (hasControls ? 1 / ((double) control.getEventCount() + 0.5) : StageSchedule.DRIFT_VARIANCE);
             double factor = Math.exp(INTERVAL_DEVIATIONS * Math.sqrt(variance));
             evidence.setRatio(count / expectedCount)
                     .setRatioLowerBound(count / expectedCount / factor)

@@ -3,6 +3,8 @@ package dev.koru.gate.explanation;
 import dev.koru.count.CohortCounts;
 import dev.koru.count.ModelCounts;
 import dev.koru.gate.design.Layout;
+import dev.koru.gate.design.StageSchedule;
+import dev.koru.gate.experiment.SortedArrays;
 import dev.koru.gate.state.EventLog;
 import dev.koru.gate.state.Finding;
 import dev.koru.gate.state.RolloutContext;
@@ -10,6 +12,7 @@ import dev.koru.gate.state.WorkLog;
 import dev.koru.protocol.wire.Evidence;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.IntToDoubleFunction;
@@ -21,7 +24,16 @@ import java.util.stream.LongStream;
  * the debounce drops a share of a large rise, and that share falls as the debounce adapts.
  */
 public final class IncidentTimeline {
-    private static final int POINT_COUNT = 30;
+    /** A point omits an arm that has less than this share of its work in an adjacent interval, unless it has several events. */
+    private static final double MIN_WORK_SHARE = 0.2;
+
+    private static final int MIN_EVENT_COUNT = 3;
+
+    /** After the promotion, controls with less than this share of the canaries' work represent too little of their time. */
+    private static final double MIN_WATCH_CONTROL_SHARE = 0.05;
+
+    /** Controls above this multiple of their baseline have risen too. */
+    private static final double MIN_COMMON_RISE = 1.5;
 
     /** How much of an overflowed log must precede an onset. */
     private static final long MIN_LEAD_MILLIS = 30_000;
@@ -58,11 +70,11 @@ public final class IncidentTimeline {
         });
         canary = new EventSeries(
                 canaryTimes.build().toArray(),
-                context.workLog.sumWeighted(layout.getMembers(scope), rates, true),
+                context.chartLog.workLog.sumWeighted(layout.getMembers(scope), rates, true),
                 context.getTimeMillis());
         control = new EventSeries(
                 controlTimes.build().toArray(),
-                context.workLog.sumWeighted(layout.getMembers(controlScope), rates, false),
+                context.chartLog.workLog.sumWeighted(layout.getMembers(controlScope), rates, false),
                 context.getTimeMillis());
     }
 
@@ -71,15 +83,24 @@ public final class IncidentTimeline {
         search.findOnset()
                 .ifPresentOrElse(
                         timeMillis ->
-                                evidence.setOnsetMillis(timeMillis).setRatioSinceOnset(search.computeRatio(timeMillis)),
+                                evidence.setOnsetMillis(timeMillis).setRatioSinceOnset(computeRatioSince(timeMillis)),
                         () -> findFloodOnset().ifPresent(evidence::setOnsetMillis));
         long onsetMillis = evidence.hasOnsetMillis() ? evidence.getOnsetMillis() : startMillis;
         addWorstScopes(evidence, onsetMillis);
-        addSeries(
-                evidence,
-                Math.max(
-                        Math.max(startMillis, context.rawEventLog.getCompleteSinceMillis(metric)),
-                        onsetMillis - 2 * (context.getTimeMillis() - onsetMillis)));
+        addSeries(evidence, onsetMillis);
+    }
+
+    /** After the promotion, the controls count only if they are more precise than the baseline. */
+    private double computeRatioSince(long onsetMillis) {
+        long endMillis = context.getTimeMillis() + 1;
+        double expectedCount = canary.sumExpected(onsetMillis, endMillis);
+        double controlExpectedCount = control.sumExpected(onsetMillis, endMillis);
+        int controlCount = control.countSince(onsetMillis);
+        boolean hasControls = !context.stage.isPromoted()
+                || (Math.max(controlCount, controlExpectedCount) >= 1 / StageSchedule.DRIFT_VARIANCE
+                        && controlExpectedCount >= MIN_WATCH_CONTROL_SHARE * expectedCount);
+        double controlLevel = hasControls ? EvidenceBuilder.computeControlLevel(controlCount, controlExpectedCount) : 1;
+        return canary.countSince(onsetMillis) / (expectedCount * controlLevel);
     }
 
     /**
@@ -95,7 +116,7 @@ public final class IncidentTimeline {
                 (onCandidate ? canaryTimes : controlTimes).add(timeMillis);
             }
         });
-        double factor = estimateRawEventsPerCounted();
+        double factor = estimateRawEventsPerCounted(Long.MAX_VALUE);
         OptionalLong onsetMillis = new OnsetSearch(
                         new EventSeries(
                                 canaryTimes.build().toArray(),
@@ -120,6 +141,11 @@ public final class IncidentTimeline {
                 metric,
                 onsetMillis,
                 (timeMillis, cohort, flags) -> counts[cohort] += (flags & countedFlags) == countedFlags ? 1 : 0);
+        long[] rawCounts = new long[counts.length];
+        context.rawEventLog.visitEvents(
+                metric,
+                onsetMillis,
+                (timeMillis, cohort, onCandidate, eventCount) -> rawCounts[cohort] += onCandidate ? eventCount : 0);
         double[] expectedCounts = new double[counts.length];
         WorkLog.Interval interval = context.workLog.getInterval(onsetMillis);
         int[] cohorts = layout.getMembers(scope);
@@ -127,83 +153,128 @@ public final class IncidentTimeline {
             expectedCounts[cohort] = context.baselines.getRate(metric, cohort) * interval.getModelSeconds(cohort, true);
             expectedCounts[layout.getSite(cohort)] += expectedCounts[cohort];
             counts[layout.getSite(cohort)] += counts[cohort];
+            rawCounts[layout.getSite(cohort)] += rawCounts[cohort];
         }
-        evidence.addAllWorstCohorts(selectWorst(Arrays.stream(cohorts), counts, expectedCounts))
-                .addAllWorstSites(
-                        selectWorst(Arrays.stream(cohorts).map(layout::getSite).distinct(), counts, expectedCounts));
+        // The debounce can count one robot's flood as a single event. The logarithm keeps a burst from outranking a
+        // wide rise.
+        IntToDoubleFunction strength = local -> Finding.computeStrength(
+                counts[local] + Math.log((double) Math.max(1, rawCounts[local] - counts[local])),
+                expectedCounts[local]);
+        evidence.addAllWorstCohorts(selectWorst(Arrays.stream(cohorts), counts, expectedCounts, strength))
+                .addAllWorstSites(selectWorst(
+                        Arrays.stream(cohorts).map(layout::getSite).distinct(), counts, expectedCounts, strength));
     }
 
-    private List<Evidence.Contribution> selectWorst(IntStream scopes, int[] counts, double[] expectedCounts) {
-        IntToDoubleFunction strength = local -> Finding.computeStrength(counts[local], expectedCounts[local]);
-        int[] elevated = scopes.filter(local -> counts[local] > expectedCounts[local] && expectedCounts[local] > 0)
-                .toArray();
-        double minStrength = Arrays.stream(elevated)
-                .mapToDouble(strength)
-                .sorted()
-                .skip(Math.max(0, elevated.length - EvidenceBuilder.MAX_WORST_COUNT))
-                .findFirst()
-                .orElse(0);
-        return EvidenceBuilder.selectWorst(
-                Arrays.stream(elevated)
-                        .filter(local -> strength.applyAsDouble(local) >= minStrength)
-                        .mapToObj(local -> Evidence.Contribution.newBuilder()
-                                .setScope(layout.describeScope(local))
-                                .setEventCount(counts[local])
-                                .setExpectedCount(expectedCounts[local])
-                                .setRatio(counts[local] / expectedCounts[local])
-                                .build())
-                        .toList(),
-                contribution -> Finding.computeStrength(
-                        (double) contribution.getEventCount(), contribution.getExpectedCount()));
+    private List<Evidence.Contribution> selectWorst(
+            IntStream scopes, int[] counts, double[] expectedCounts, IntToDoubleFunction strength) {
+        record RankedScope(int scope, double strength) {}
+        return scopes.filter(local -> counts[local] > 0 && expectedCounts[local] > 0)
+                .mapToObj(local -> new RankedScope(local, strength.applyAsDouble(local)))
+                .filter(ranked -> ranked.strength() > 0)
+                .sorted(Comparator.comparingDouble(RankedScope::strength).reversed())
+                .limit(EvidenceBuilder.MAX_WORST_COUNT)
+                .map(RankedScope::scope)
+                .map(local -> Evidence.Contribution.newBuilder()
+                        .setScope(layout.describeScope(local))
+                        .setEventCount(counts[local])
+                        .setExpectedCount(expectedCounts[local])
+                        .setRatio(counts[local] / expectedCounts[local])
+                        .build())
+                .toList();
     }
 
-    private void addSeries(Evidence.Builder evidence, long firstMillis) {
+    private void addSeries(Evidence.Builder evidence, long onsetMillis) {
         long nowMillis = context.getTimeMillis();
-        long stepMillis = Math.max(1000, (nowMillis - firstMillis) / POINT_COUNT + 1);
-        int pointCount = (int) ((nowMillis - firstMillis + stepMillis - 1) / stepMillis);
-        if (pointCount <= 0) {
+        long minMillis = Math.max(startMillis, context.rawEventLog.getCompleteSinceMillis(metric));
+        List<WorkLog.Span> spans = context.chartLog.workLog.listSpans();
+        if (spans.isEmpty()) {
             return;
         }
-        long[] canaryRawCounts = new long[pointCount];
-        long[] controlRawCounts = new long[pointCount];
-        context.rawEventLog.visitEvents(metric, firstMillis, (timeMillis, cohort, onCandidate, eventCount) -> {
-            if (isInArm(cohort, onCandidate)) {
-                int index = (int) Math.min(pointCount - 1, (timeMillis - firstMillis) / stepMillis);
-                (onCandidate ? canaryRawCounts : controlRawCounts)[index] += eventCount;
+        long[] times = new ChartGrid(
+                        spans,
+                        sinceMillis -> canary.expectedSince().applyAsDouble(sinceMillis)
+                                + control.expectedSince().applyAsDouble(sinceMillis))
+                .listBoundaries(minMillis, Math.max(minMillis, onsetMillis - 2 * (nowMillis - onsetMillis)));
+        double rawEventsPerCounted = estimateRawEventsPerCounted(
+                control.countSince(onsetMillis) > MIN_COMMON_RISE * control.sumExpected(onsetMillis, nowMillis + 1)
+                        ? Math.max(minMillis, onsetMillis)
+                        : Long.MAX_VALUE);
+        double[] canaryRatios = computeRatios(times, true, rawEventsPerCounted);
+        double[] controlRatios = computeRatios(times, false, rawEventsPerCounted);
+        for (int index = 0; index + 1 < times.length; index++) {
+            long toMillis = times[index + 1] == nowMillis ? nowMillis + 1 : times[index + 1];
+            Evidence.Point.Builder point = evidence.addSeriesBuilder()
+                    .setStartMillis(times[index])
+                    .setEndMillis(times[index + 1])
+                    .setCanaryEventCount(canary.countBetween(times[index], toMillis))
+                    .setControlEventCount(control.countBetween(times[index], toMillis));
+            if (!Double.isNaN(canaryRatios[index])) {
+                point.setCanaryRatio((float) canaryRatios[index]);
             }
-        });
-        double rawEventsPerCounted = estimateRawEventsPerCounted();
-        for (int index = 0; index < pointCount; index++) {
-            long fromMillis = firstMillis + index * stepMillis;
-            long toMillis = fromMillis + stepMillis >= nowMillis ? nowMillis + 1 : fromMillis + stepMillis;
-            Evidence.Point.Builder point = Evidence.Point.newBuilder()
-                    .setStartMillis(fromMillis)
-                    .setEndMillis(Math.min(toMillis, nowMillis))
-                    .setCanaryEventCount(canary.countBetween(fromMillis, toMillis))
-                    .setControlEventCount(control.countBetween(fromMillis, toMillis));
-            double canaryExpected = rawEventsPerCounted * canary.sumExpected(fromMillis, toMillis);
-            double controlExpected = rawEventsPerCounted * control.sumExpected(fromMillis, toMillis);
-            // Rounding in the work log leaves a little time in an arm that has no robots.
-            double minExpected = 1e-4 * (canaryExpected + controlExpected);
-            if (canaryExpected > minExpected) {
-                point.setCanaryRatio((float) ((double) canaryRawCounts[index] / canaryExpected));
+            if (!Double.isNaN(controlRatios[index])) {
+                point.setControlRatio((float) controlRatios[index]);
             }
-            if (controlExpected > minExpected) {
-                point.setControlRatio((float) ((double) controlRawCounts[index] / controlExpected));
-            }
-            evidence.addSeries(point);
         }
     }
 
-    /** Converts the baselines, which are counted events, to raw events. The median ignores one robot's long burst. */
-    private double estimateRawEventsPerCounted() {
+    /** Returns one arm's reported events over its baseline between adjacent {@code times}, or NaN if it hardly worked. */
+    private double[] computeRatios(long[] times, boolean candidate, double rawEventsPerCounted) {
+        int pointCount = times.length - 1;
+        long[] rawCounts = new long[pointCount + 1];
+        context.rawEventLog.visitEvents(metric, times[0], (timeMillis, cohort, onCandidate, eventCount) -> {
+            if (onCandidate == candidate && isInArm(cohort, onCandidate)) {
+                rawCounts[
+                        SortedArrays.countLeading(Math.max(1, pointCount), index -> times[index] <= timeMillis) - 1] += eventCount;
+            }
+        });
+        EventSeries arm = candidate ? canary : control;
+        return IntStream.range(0, pointCount)
+                .mapToDouble(index -> {
+                    long fromMillis = times[index];
+                    long toMillis = times[index + 1];
+                    double expectedCount = arm.sumExpected(fromMillis, toMillis);
+                    double adjacentCount = Math.max(
+                            arm.sumExpected(2 * fromMillis - toMillis, fromMillis),
+                            arm.sumExpected(toMillis, 2 * toMillis - fromMillis));
+                    // Rounding in the work log leaves a little time in an arm that has no robots.
+                    double minCount = 1e-4 * (candidate ? control : canary).sumExpected(fromMillis, toMillis);
+                    return expectedCount <= minCount
+                                    || (rawCounts[index] < MIN_EVENT_COUNT
+                                            && expectedCount < MIN_WORK_SHARE * adjacentCount)
+                            ? Double.NaN
+                            : (double) rawCounts[index] / (rawEventsPerCounted * expectedCount);
+                })
+                .toArray();
+    }
+
+    /**
+     * Converts the baselines, which are counted events, to raw events. The median ignores one robot's long burst. It omits the
+     * events from {@code endMillis} on, because a rise on both models would change the chart's scale.
+     */
+    private double estimateRawEventsPerCounted(long endMillis) {
         int metricId = layout.getMetricId(metric);
+        long[] laterRawCounts = new long[layout.getCohortCount()];
+        long[] laterCounts = new long[layout.getCohortCount()];
+        context.rawEventLog.visitEvents(
+                metric,
+                endMillis,
+                (timeMillis, cohort, onCandidate, eventCount) ->
+                        laterRawCounts[cohort] += onCandidate ? 0 : eventCount);
+        context.eventLog.visitEvents(
+                metric,
+                endMillis,
+                (timeMillis, cohort, flags) -> laterCounts[cohort] +=
+                        (flags & (EventLog.COUNTED | EventLog.ON_CANDIDATE)) == EventLog.COUNTED ? 1 : 0);
         double[] ratios = members.stream()
                 .mapToDouble(cohort -> {
                     CohortCounts all = context.observations.getCohort(cohort);
                     ModelCounts candidate = context.observations.getCandidate(cohort);
-                    return (double) (all.getRawCount(metricId) - candidate.getRawCount(metricId))
-                            / (double) (all.getEventCount(metricId) - candidate.getEventCount(metricId));
+                    return (double) (all.getRawCount(metricId)
+                                    - candidate.getRawCount(metricId)
+                                    - laterRawCounts[cohort])
+                            / (double) (all.getEventCount(metricId)
+                                    - candidate.getEventCount(metricId)
+                                    - laterCounts[cohort]);
                 })
                 .filter(Double::isFinite)
                 .sorted()

@@ -34,12 +34,6 @@ record OnsetSearch(EventSeries canary, EventSeries control, long startMillis) {
         return findFirstStep(findLargeRise(canary.nowMillis() + 1));
     }
 
-    double computeRatio(long onsetMillis) {
-        long endMillis = canary.nowMillis() + 1;
-        return canary.countSince(onsetMillis)
-                / (canary.sumExpected(onsetMillis, endMillis) * computeControlLevel(onsetMillis, endMillis));
-    }
-
     /** The counted events of a large rise are a ramp, whose most likely step is late. */
     private OptionalLong findFirstStep(Optional<Rise> lastRise) {
         OptionalLong onsetMillis = OptionalLong.empty();

@@ -55,7 +55,7 @@ public final class StageRows {
 
     private Evidence.Builder describeIncidents(StageTotals totals, int scope, int metric, boolean detailed) {
         Evidence.Builder row = evidence.createRow(scope, metric);
-        EvidenceBuilder.describeIncidents(row, totals.getArm(scope, metric, true), totals.getArm(scope, metric, false));
+        evidence.describeIncidents(row, totals.getArm(scope, metric, true), totals.getArm(scope, metric, false));
         if (detailed
                 && scope == context.layout.getFleetScope()
                 && row.getCanary().getEventCount() + row.getControl().getEventCount() > 0) {

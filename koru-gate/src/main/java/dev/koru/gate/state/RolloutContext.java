@@ -38,6 +38,7 @@ public final class RolloutContext {
 
     public final RawEventLog rawEventLog;
     public final WorkLog workLog;
+    public final ChartLog chartLog;
     public final FindingQueue findings;
 
     /** By cohort, its latest probe. */
@@ -62,6 +63,7 @@ public final class RolloutContext {
         recountLog = new EventLog(layout, counts.getTimeMillis());
         rawEventLog = new RawEventLog(layout, counts.getTimeMillis());
         workLog = new WorkLog(observations, assignments);
+        chartLog = new ChartLog(observations, assignments);
         findings = new FindingQueue(observations);
         probesByCohort = new ProbeView[layout.getCohortCount()];
     }
@@ -81,6 +83,7 @@ public final class RolloutContext {
         recountLog.inheritEvents(previous.recountLog);
         rawEventLog.inheritEvents(previous.rawEventLog);
         workLog.inheritSamples(previous.workLog);
+        chartLog.workLog.inheritSamples(previous.chartLog.workLog);
     }
 
     public long getTimeMillis() {

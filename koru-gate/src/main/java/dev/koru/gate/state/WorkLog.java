@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.LongToDoubleFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +16,22 @@ public final class WorkLog {
     /** A sample is dropped once its neighbors are closer together than their age over this. */
     private static final int MAX_AGE_OVER_SPACING = 3;
 
+    /** The same for a sample at which a series of {@linkplain #markSwitch switches} begins or ends. */
+    private static final int MAX_AGE_OVER_SWITCH_SPACING = 12;
+
+    /** The time between two samples, or since the last one. */
+    public record Span(long startMillis, long endMillis, boolean hasSwitch) {}
+
     /** Two values per cohort, on all models and on the candidate, less {@link #firstSeconds}. */
     private static final class Sample {
         final long timeMillis;
         final float[] seconds;
 
-        Sample(long timeMillis, float[] seconds) {
+        /** Whether robots switched between this sample and the next. */
+        boolean precedesSwitch;
+
+        Sample(long timeMillis, float[] seconds, boolean precedesSwitch) {
+            this.precedesSwitch = precedesSwitch;
             this.timeMillis = timeMillis;
             this.seconds = seconds;
         }
@@ -87,8 +98,8 @@ public final class WorkLog {
     void inheritSamples(WorkLog previous) {
         System.arraycopy(previous.firstSeconds, 0, firstSeconds, 0, previous.firstSeconds.length);
         samples.clear();
-        previous.samples.forEach(sample ->
-                samples.add(new Sample(sample.timeMillis, Arrays.copyOf(sample.seconds, firstSeconds.length))));
+        previous.samples.forEach(sample -> samples.add(new Sample(
+                sample.timeMillis, Arrays.copyOf(sample.seconds, firstSeconds.length), sample.precedesSwitch)));
         recordSample(1);
     }
 
@@ -109,10 +120,53 @@ public final class WorkLog {
         samples.add(readSample());
         for (int index = samples.size() - 2; index > 0; index--) {
             long nextMillis = samples.get(index + 1).timeMillis;
-            if ((nextMillis - samples.get(index - 1).timeMillis) * MAX_AGE_OVER_SPACING < nowMillis - nextMillis) {
-                samples.remove(index);
+            Sample previous = samples.get(index - 1);
+            int ageOverSpacing = previous.precedesSwitch == samples.get(index).precedesSwitch
+                    ? MAX_AGE_OVER_SPACING
+                    : MAX_AGE_OVER_SWITCH_SPACING;
+            if ((nextMillis - previous.timeMillis) * ageOverSpacing < nowMillis - nextMillis) {
+                previous.precedesSwitch |= samples.remove(index).precedesSwitch;
             }
         }
+    }
+
+    /** Records that robots have switched since the last sample. */
+    void markSwitch() {
+        samples.get(samples.size() - 1).precedesSwitch = true;
+    }
+
+    /**
+     * Moves a cohort's working time on the candidate, or on the other models, from before the last sample to after it, unless
+     * robots switched then too. The counts that show a switch already include the first work on the new model.
+     */
+    void deferWork(int cohort, boolean candidate) {
+        if (samples.size() < 2 || samples.get(samples.size() - 2).precedesSwitch) {
+            return;
+        }
+        float[] before = samples.get(samples.size() - 2).seconds;
+        float[] last = samples.get(samples.size() - 1).seconds;
+        int index = 2 * cohort;
+        if (candidate) {
+            last[index] -= last[index + 1] - before[index + 1];
+            last[index + 1] = before[index + 1];
+        } else {
+            last[index] = last[index + 1] + (before[index] - before[index + 1]);
+        }
+    }
+
+    boolean hasOpenSwitch() {
+        return samples.get(samples.size() - 1).precedesSwitch;
+    }
+
+    /** Omits spans of no duration. */
+    public List<Span> listSpans() {
+        return IntStream.range(0, samples.size())
+                .mapToObj(index -> new Span(
+                        samples.get(index).timeMillis,
+                        index + 1 < samples.size() ? samples.get(index + 1).timeMillis : observations.getTimeMillis(),
+                        samples.get(index).precedesSwitch))
+                .filter(span -> span.startMillis() < span.endMillis())
+                .toList();
     }
 
     public Interval getInterval(long startMillis) {
@@ -162,7 +216,7 @@ public final class WorkLog {
         for (int index = 0; index < seconds.length; index++) {
             seconds[index] = readSeconds(index);
         }
-        return new Sample(observations.getTimeMillis(), seconds);
+        return new Sample(observations.getTimeMillis(), seconds, false);
     }
 
     private float readSeconds(int index) {

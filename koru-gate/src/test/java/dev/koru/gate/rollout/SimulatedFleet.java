@@ -23,6 +23,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.DoubleStream;
@@ -54,6 +55,9 @@ final class SimulatedFleet {
 
     /** While set, summaries queue up instead of arriving. */
     boolean stalled;
+
+    /** Receives each robot's second with its takeovers, as an export would list it. */
+    ObjIntConsumer<RobotSecond> reportObserver = (robot, takeoverCount) -> {};
 
     /** While not null, the gate's steps are added to this list instead of being saved. */
     private @Nullable List<GateStep> refusedSteps;
@@ -292,6 +296,7 @@ final class SimulatedFleet {
         int workingMillis = robot.working ? 1000 : 0;
         int takeoverCount = drawEvent(
                 (robot.working || robot.takeoverFactor > 1 ? robot.takeoverFactor : 0) * hourlyTakeoverCount / 3600);
+        reportObserver.accept(robot, takeoverCount);
         int safetyStopCount = drawEvent(robot.hourlySafetyStopCount / 3600);
         int attemptCount = robot.working ? drawEvent(robot.hourlyPickCount / 3600) : 0;
         int failureCount = drawEvent(attemptCount * robot.pickFailureShare);

@@ -184,6 +184,7 @@ final class ConfigurationProposer {
                 .setRetentionDays(selectRetentionDays(view, applied))
                 .setInventory(inventory)
                 .setIssuedMetricIdCount(countIssuedMetricIds(view, applied))
+                .addAllRepeatedRollouts(view.rollouts().getRepeatedRolloutsList())
                 .addAllMetrics(view.settings().getMetricsList());
         for (PartitionInventory.Cohort cohort : inventory.getCohortsList()) {
             configuration.addKnownGoodModelIds(ModelDigests.toModelId(

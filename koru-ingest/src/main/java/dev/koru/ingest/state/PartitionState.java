@@ -290,6 +290,7 @@ final class PartitionState {
             retainDepartures(unchangedIds);
         }
         configuration = merged.build();
+        robotIncidents.separateRollouts(previous, configuration, robots);
         indexMetrics();
         CounterConfigurer.configureCounter(counter, previous, configuration);
         return ApplyResult.APPLIED;

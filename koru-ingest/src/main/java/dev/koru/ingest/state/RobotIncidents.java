@@ -2,8 +2,12 @@ package dev.koru.ingest.state;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import dev.koru.ingest.proto.PartitionConfiguration;
+import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.wire.RepeatedRollout;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -68,6 +72,23 @@ final class RobotIncidents {
         }
         int[] counts = countsByMetric.computeIfAbsent(metricId, absent -> new int[modelIds.length]);
         counts[firstIndex] = (int) Math.min(Integer.MAX_VALUE, (long) counts[firstIndex] + count);
+    }
+
+    /** Sets aside the events that precede each repeated rollout that {@code previous} lacks. */
+    void separateRollouts(PartitionConfiguration previous, PartitionConfiguration current, RobotTable robots) {
+        for (RepeatedRollout rollout : current.getRepeatedRolloutsList()) {
+            if (previous.getRepeatedRolloutsList().stream()
+                    .noneMatch(known -> known.getRolloutId() == rollout.getRolloutId())) {
+                Set<Integer> cohortIds = Set.copyOf(rollout.getCohortIdsList());
+                robots.getRobotsWithSlots().stream()
+                        .filter(robot ->
+                                cohortIds.contains(robot.cohortId) && robot.slot * MODEL_COUNT < modelIds.length)
+                        .mapToInt(robot -> findIndexOrLast(robot.slot * MODEL_COUNT, rollout.getModelId()))
+                        .filter(index -> modelIds[index] == rollout.getModelId())
+                        .forEach(index -> modelIds[index] =
+                                ModelDigests.toEarlierEventsId(rollout.getModelId(), rollout.getRolloutId()));
+            }
+        }
     }
 
     void clearRobot(int slot) {

@@ -13,6 +13,10 @@ import dev.koru.api.json.Json;
 import dev.koru.api.model.BaselineRequest;
 import dev.koru.api.model.RecallRequest;
 import dev.koru.api.report.SplitRequest;
+import dev.koru.api.robot.LiveRobotQuery;
+import dev.koru.api.robot.LiveState;
+import dev.koru.api.robot.RobotCounts;
+import dev.koru.api.robot.RobotCountsQuery;
 import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.FreezeWindow;
 import dev.koru.api.rollout.RetryRequest;
@@ -213,6 +217,24 @@ class RevertConfirmationTest {
 
         assertThat(progress.unrevertedCount()).isZero();
         assertThat(progress.robotCount()).isEqualTo(robots.size());
+    }
+
+    @Test
+    void siteCacheInItsOwnCohortDoesNotLookBroken() {
+        importRow(new InventoryRow("cache", "site-0", "server", "cache"));
+        Settings settings =
+                new Settings(null, null, null, null, List.of(new SiteCacheAddress("cache", "cache:7400")), null, null);
+        client.mutate((api, context) -> api.cluster().changeSettings(context, settings));
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(client.call(api -> api.cluster().getStatus()).warnings())
+                .noneMatch(text -> text.contains("known-good"));
+        List<RobotCounts> sites = client.call(api -> api.robots().countRobots(new RobotCountsQuery(null)));
+        assertThat(sites).allMatch(site -> site.neverConnectedCount() == 0);
+        assertThat(sites.stream().mapToInt(RobotCounts::robotCount).sum()).isEqualTo(robots.size());
+        LiveRobotQuery query = new LiveRobotQuery(null, null, null, null, LiveState.NEVER_CONNECTED, null, 0);
+        assertThat(client.call(api -> api.robots().listRobots(query)).matchCount())
+                .isZero();
     }
 
     private void importRow(InventoryRow row) {

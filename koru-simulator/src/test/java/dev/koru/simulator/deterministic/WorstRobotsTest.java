@@ -10,6 +10,7 @@ import dev.koru.api.report.SplitRequest;
 import dev.koru.api.robot.WorstRobot;
 import dev.koru.api.robot.WorstRobotQuery;
 import dev.koru.api.rollout.Evidence;
+import dev.koru.api.rollout.RetryRequest;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.testkit.Simulation;
 import java.io.IOException;
@@ -81,6 +82,33 @@ class WorstRobotsTest {
         assertThat(listWorstRobots(client, rolloutName))
                 .extracting(WorstRobot::robotId)
                 .containsExactly("robot-0");
+    }
+
+    @Test
+    void retryAndItsEarlierRolloutKeepTheirOwnCounts() throws IOException {
+        Simulation simulation = new Simulation(1);
+        RunningFleet fleet = RunningFleet.start(simulation);
+        VirtualClient client = fleet.client();
+        String rolloutName = fleet.operator().promoteModel().getName();
+        simulation.runFor(Duration.ofSeconds(30));
+        fleet.robots().get(0).getRobot().submitReport(new HealthReport(1000, true, 0, 0, 147, 0, 0));
+        simulation.runFor(Duration.ofSeconds(2));
+        fleet.operator().rollBack(client.call(api -> api.rollouts().getStatus(rolloutName)));
+        simulation.runFor(Duration.ofSeconds(2));
+
+        client.mutate((api, context) ->
+                api.rollouts().retryRollout(context, rolloutName, new RetryRequest("again", null, null)));
+        fleet.operator().promoteActiveRollout();
+        simulation.runFor(Duration.ofSeconds(30));
+        fleet.robots().get(0).getRobot().submitReport(new HealthReport(1000, true, 0, 0, 3, 0, 0));
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(listWorstRobots(client, "again"))
+                .extracting(WorstRobot::eventCount)
+                .containsExactly(3);
+        assertThat(listWorstRobots(client, rolloutName))
+                .extracting(WorstRobot::eventCount)
+                .containsExactly(147);
     }
 
     private static List<WorstRobot> listWorstRobots(VirtualClient client, String rolloutName) {

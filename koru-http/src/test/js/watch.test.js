@@ -1,0 +1,125 @@
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { launchBrowser, signIn } from "./browser.js";
+import { LocalCluster, waitUntilPassing } from "./local-cluster.js";
+
+const ROBOT_COUNT = 600;
+
+const cluster = new LocalCluster();
+let browser;
+let page;
+
+before(async () => {
+  await cluster.start();
+  browser = await launchBrowser(cluster);
+  await cluster.startSimulation({
+    fleet: { robots: ROBOT_COUNT, sites: 20, cohorts: 120 },
+    rates: { by_metric: { takeover: 5 } },
+    nuisance: { enabled: false },
+    // A rise on both models, so that the probe lasts.
+    scripted_nuisance: [{ metrics: ["takeover"], factor: 7, stage: 2, onset: "50s" }],
+    rollout: { stages: [{ percent: 50 }, { percent: 100 }] },
+    live: {
+      warm_up: "2s",
+      start_stage: 2,
+      timeout: "10m",
+      until: "actions",
+      actions: [{ kind: "advance" }, { kind: "wait", duration: "9m" }],
+    },
+  });
+  page = await signIn(browser, cluster.followerUrl, cluster.adminToken, { viewport: { width: 1280, height: 1500 } });
+});
+
+after(async () => {
+  await browser.close();
+  await cluster.stop();
+});
+
+async function readFigure(label) {
+  const text = await page.locator("#figures > *", { hasText: label }).innerText();
+  return Number(text.match(/\d+/)[0]);
+}
+
+async function readLegendCount(state) {
+  return Number((await page.locator("#map-legend").innerText()).match(new RegExp(`(\\d+) ${state}`))[1]);
+}
+
+test("the map and the counts follow a probe", { timeout: 400_000 }, async () => {
+  await page.getByText("Cohorts on the old model for a probe or swap").waitFor({ timeout: 300_000 });
+  await waitUntilPassing(async () => {
+    const oldArmCount = await readFigure("Cohorts on the old model");
+    assert.equal(await readLegendCount("on the old model for a probe or swap"), oldArmCount);
+    assert.equal(await readLegendCount("promoted"), 120 - oldArmCount);
+    assert.equal(await readFigure("Cohorts assigned the model"), 120 - oldArmCount);
+    assert.ok((await readFigure("Robots assigned the model")) <= ROBOT_COUNT - oldArmCount);
+  });
+});
+
+test("the chart agrees with an export across the promotion and the probe", { timeout: 200_000 }, async () => {
+  await setTimeout(30_000);
+  const { evidence } = await cluster.runCommand("rollout", "explain", "release-1");
+  const { series, canary_baseline, canary_exposure_seconds } = evidence.find(
+    ({ metric, scope }) => metric === "takeover" && scope === "fleet",
+  );
+  const hourlyBaseline = (3600 * canary_baseline) / canary_exposure_seconds;
+  const { model_digest } = await cluster.runCommand("rollout", "status", "release-1");
+  await cluster.runCommand("report", "export", "reports.jsonl", "--from", series[0].start_at);
+  const lines = (await readFile(join(cluster.directory, "reports.jsonl"), "utf8")).trim().split("\n");
+  const reports = lines
+    .map((line) => JSON.parse(line))
+    .map((row) => ({ ...row, time: Date.parse(row.received_at) - row.age_millis }));
+  for (const [field, isCandidate] of [
+    ["canary_ratio", true],
+    ["control_ratio", false],
+  ]) {
+    const armReports = reports.filter(({ model_id }) => model_digest.startsWith(model_id) === isCandidate);
+    let [chartedCount, exportedCount] = [0, 0];
+    for (const point of series.filter((candidate) => candidate[field] !== null)) {
+      const [start, end] = [point.start_at, point.end_at].map(Date.parse);
+      const rows = armReports.filter(({ time }) => time >= start && time < end);
+      const workingHours = rows.reduce((sum, row) => sum + (row.working ? row.interval_millis : 0), 0) / 3_600_000;
+      const eventCount = rows.reduce((sum, row) => sum + row.events.takeovers, 0);
+      assert.ok(workingHours > 0, `${field} has a line without robots from ${point.start_at}`);
+      const impliedCount = point[field] * hourlyBaseline * workingHours;
+      // The gate gets a report about a second later, which can move it to the next point.
+      assert.ok(
+        Math.abs(impliedCount - eventCount) <= 0.3 * eventCount + 6,
+        `${field} implies ${impliedCount} takeovers from ${point.start_at}, and the export has ${eventCount}`,
+      );
+      chartedCount += impliedCount;
+      exportedCount += eventCount;
+    }
+    assert.ok(exportedCount > 20, field);
+    assert.ok(Math.abs(chartedCount / exportedCount - 1) < 0.3, `${field}: ${chartedCount} for ${exportedCount}`);
+  }
+});
+
+test("a chart marks only the decisions of its test, its cohorts and the whole rollout", async () => {
+  const labels = await page.evaluate(async () => {
+    const { selectDecisions } = await import("./chart.js");
+    const createTest = (metric, site) => ({ metric, scope: "cohort", scope_name: `${site}/a/pick` });
+    const cohorts = ["bonn", "oslo"].map((site, id) => ({ id, site, hardware_revision: "a", task: "pick" }));
+    const decisions = [
+      ["own probe", "probe_start", createTest("takeover", "bonn"), [0]],
+      ["other cohort's probe", "probe_clear", createTest("takeover", "oslo"), [1]],
+      ["other metric's probe", "probe_clear", createTest("stuck", "bonn"), [0]],
+      ["other cohort's rollback", "cohort_rollback", createTest("takeover", "oslo"), [1]],
+      ["own rollback", "cohort_rollback", createTest("stuck", "bonn"), [0]],
+      ["whole rollback", "rollback", createTest("stuck", "oslo"), [0, 1]],
+    ].map(([reason, kind, evidence, cohort_ids]) => ({ reason, kind, evidence: [evidence], cohort_ids }));
+    return selectDecisions(createTest("takeover", "bonn"), decisions, cohorts).map(({ reason }) => reason);
+  });
+  assert.deepEqual(labels, ["own probe", "own rollback", "whole rollback"]);
+});
+
+test("a later rollout supersedes the promoted one", { timeout: 200_000 }, async () => {
+  await cluster.startRelease("next");
+  await cluster.runCommand("rollout", "advance", "next", "--override", "--reason", "test");
+  await page.locator("#rollout-title").getByText("superseded").waitFor();
+  await waitUntilPassing(async () => assert.equal(await readLegendCount("superseded"), 120));
+  assert.equal(await readFigure("Robots assigned the model"), 0);
+  assert.deepEqual(await page.pageErrors(), []);
+});
