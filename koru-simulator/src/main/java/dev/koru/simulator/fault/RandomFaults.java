@@ -2,6 +2,7 @@ package dev.koru.simulator.fault;
 
 import dev.koru.runtime.Port;
 import dev.koru.simulator.scenario.Action;
+import dev.koru.simulator.scenario.Link;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -56,7 +57,8 @@ public final class RandomFaults {
                 null,
                 null,
                 template.queueKilobytes(),
-                null);
+                null,
+                Link.ROBOT);
     }
 
     private static <T> T drawElement(List<T> elements, RandomGenerator random) {

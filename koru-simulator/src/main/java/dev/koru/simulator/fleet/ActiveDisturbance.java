@@ -47,7 +47,7 @@ final class ActiveDisturbance {
 
     /** Starts the disturbance, whose onset was {@code elapsedSeconds} ago. */
     void startDisturbance(double elapsedSeconds) {
-        if (disturbance.kind() == Kind.RATE) {
+        if (changesRates()) {
             state.rates().addModifier(modifier);
             applyRamp(elapsedSeconds);
         }
@@ -86,6 +86,10 @@ final class ActiveDisturbance {
             }
             trackModelAge(robot);
         }
+    }
+
+    private boolean changesRates() {
+        return disturbance.kind() == Kind.RATE || disturbance.factor() != 1;
     }
 
     private boolean appliesTo(int robot, int metric) {
@@ -137,7 +141,12 @@ final class ActiveDisturbance {
         RobotStates robots = state.robots();
         switch (disturbance.kind()) {
             case RATE -> publishFactors(robot);
-            case OUTAGE -> robots.changeLinkFault(robot, active);
+            case OUTAGE -> {
+                robots.changeLinkFault(robot, active);
+                if (changesRates()) {
+                    publishFactors(robot);
+                }
+            }
             case SHUTDOWN -> robots.changeShutdown(robot, active);
             case IDLE -> setPaused(robot, active && state.random().nextDouble() < disturbance.timeFraction());
             case FREEZE, CRASH, RESTART -> {

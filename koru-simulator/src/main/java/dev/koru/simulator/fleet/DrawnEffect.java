@@ -25,6 +25,17 @@ record DrawnEffect(Disturbance disturbance, List<Cohort> cohorts) {
     /** Five days of a watch of seven, which leaves two days for detection. */
     private static final double MAX_WATCH_ONSET_SHARE = 5 / 7.0;
 
+    private static final Duration OUTAGE_LEAD = Duration.ofMinutes(1);
+
+    /** Returns the uplink outage that starts shortly before this effect, if the scenario has one. */
+    Optional<Disturbance> findOutage(FleetModel model) {
+        return findOutageDuration(model).map(duration -> disturbance.createUplinkOutage(OUTAGE_LEAD, duration));
+    }
+
+    private static Optional<Duration> findOutageDuration(FleetModel model) {
+        return Optional.ofNullable(model.getScenario().evaluation().drawnHarm()).map(Evaluation.DrawnHarm::offlineFor);
+    }
+
     static Optional<DrawnEffect> drawEffect(FleetModel model) {
         return Optional.ofNullable(model.getScenario().evaluation().drawnHarm())
                 .map(range -> drawEffect(model, range, Sampling.createRandom(model.getRunSeed(), "drawn harm", 0)));
@@ -87,7 +98,7 @@ record DrawnEffect(Disturbance disturbance, List<Cohort> cohorts) {
         int stageCount = model.getScenario().countEvaluatedStages();
         double maxWatchOnset = MAX_WATCH_ONSET_SHARE
                 * (double) model.getScenario().evaluation().watchDuration().toSeconds();
-        int phase = random.nextInt(8);
+        int phase = findOutageDuration(model).isPresent() ? 7 : random.nextInt(8);
         int stage = phase < 3 ? 1 : phase < 6 ? 1 + random.nextInt(Math.max(1, stageCount - 1)) : stageCount;
         long onsetSeconds = phase >= 3 && phase < 6 ? random.nextInt(MAX_STAGE_ONSET_SECONDS) : 0;
         if (phase == 7 && maxWatchOnset > MIN_WATCH_ONSET_SECONDS) {

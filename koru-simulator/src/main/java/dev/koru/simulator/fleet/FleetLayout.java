@@ -4,6 +4,7 @@ import dev.koru.simulator.scenario.Checks;
 import dev.koru.simulator.scenario.Disturbance.Scope;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -133,6 +134,16 @@ public final class FleetLayout {
 
     public int getCohortIndex(int robotIndex) {
         return cohortIndexByRobot[robotIndex];
+    }
+
+    /** Returns all robots of the sites that have one of {@code robots}. */
+    public BitSet expandToSites(BitSet robots) {
+        BitSet siteRobots = new BitSet();
+        for (int robot = robots.nextSetBit(0); robot >= 0; robot = robots.nextSetBit(siteRobots.length())) {
+            Site site = sites.get(getCohortOfRobot(robot).siteIndex());
+            siteRobots.set(site.firstRobot(), site.firstRobot() + site.robotCount());
+        }
+        return siteRobots;
     }
 
     /** Returns the cohorts of the scope that contains {@code member}. */

@@ -87,7 +87,15 @@ final class NuisanceProcesses {
             double stageSeconds = Sampling.toSeconds(nuisance.stageDuration());
             double outageSeconds = Math.min(
                     stageSeconds / 2, Sampling.toSeconds(nuisance.siteOutages().maxDuration()));
-            scheduleInStage(stageSeconds - outageSeconds, () -> cutLinks(allRobots, outageSeconds));
+            scheduleInStage(stageSeconds - outageSeconds, () -> startSiteOutage(outageSeconds));
+        }
+    }
+
+    private void startSiteOutage(double durationSeconds) {
+        cutLinks(allRobots, durationSeconds);
+        double factor = nuisance.siteOutages().incidentFactor();
+        if (factor != 1) {
+            state.applyModifier(Modifier.createNuisance(allRobots, metrics.getEventMask(), factor), durationSeconds);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.koru.simulator.fleet;
 
 import dev.koru.simulator.fleet.FleetLayout.Cohort;
 import dev.koru.simulator.scenario.Disturbance;
+import dev.koru.simulator.scenario.Link;
 import dev.koru.simulator.scenario.Scenario;
 import dev.koru.simulator.scenario.ScenarioException;
 import java.time.Duration;
@@ -70,7 +71,11 @@ public final class StageScript {
         Optional<DrawnEffect> drawnEffect = DrawnEffect.drawEffect(model);
         drawnEffect
                 .filter(effect -> effect.disturbance().stage() == stageNumber)
-                .ifPresent(effect -> entries.add(selector.createEntry(effect.disturbance(), true, effect.cohorts())));
+                .ifPresent(effect -> {
+                    entries.add(selector.createEntry(effect.disturbance(), true, effect.cohorts()));
+                    effect.findOutage(model)
+                            .ifPresent(outage -> entries.add(selector.createEntry(outage, false, effect.cohorts())));
+                });
         if (!scenario.effects().isEmpty()
                 || drawnEffect.isPresent()
                 || !scenario.nuisance().faultyRobots().inCanaryCohort()) {
@@ -197,7 +202,10 @@ public final class StageScript {
                     .limit(Optional.ofNullable(disturbance.maxRobots()).orElse(Integer.MAX_VALUE))
                     .forEach(robots::set);
             return new Entry(
-                    disturbance, isEffect, isEffect && model.getScenario().isHarmful(disturbance), robots);
+                    disturbance,
+                    isEffect,
+                    isEffect && model.getScenario().isHarmful(disturbance),
+                    disturbance.link() == Link.UPLINK ? model.getLayout().expandToSites(robots) : robots);
         }
 
         /** Returns false for a change of metrics that the cohort does not report. */

@@ -8,6 +8,7 @@ import dev.koru.cluster.ControllerClient;
 import dev.koru.cluster.NodeContext;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.StateCodec;
+import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.simulator.cluster.RunClock;
@@ -24,9 +25,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntToLongFunction;
 
 /** Follows the committed view as a gateway does, to announce stage starts and to run the reference gate. */
-final class ClusterObserver implements ControllerClient.Listener, WorkerPool.Listener {
+final class ClusterObserver implements ControllerClient.Listener, WorkerPool.Listener, ReferenceGate.Listener {
     private final NodeContext context;
     private final KoruClient client;
     private final RolloutEvents events;
@@ -58,18 +60,30 @@ final class ClusterObserver implements ControllerClient.Listener, WorkerPool.Lis
         this.tasks = tasks;
         gateThread = context.environment().createWorker("reference-gate");
         stateThread = context.environment().createWorker("reference-state");
-        referenceGate = new ReferenceGate(
-                layout, System.currentTimeMillis() - clock.getMillis(), (rollout, timeMillis, evidence) -> {
-                    events.getTime(rollout, Action.Trigger.EVIDENCE).complete(timeMillis);
-                    clock.printProgress(String.format(
-                            Locale.ROOT,
-                            "%s: the evidence crosses the threshold at %.2f s: %s of %s, %d events on canaries",
-                            rollout,
-                            timeMillis / 1e3,
-                            evidence.getRule(),
-                            evidence.getMetricName(),
-                            evidence.getCanary().getEventCount()));
-                });
+        referenceGate = new ReferenceGate(layout, System.currentTimeMillis() - clock.getMillis(), this);
+    }
+
+    @Override
+    public long getOnsetMillis(String rollout) {
+        return events.getTime(rollout, Action.Trigger.HARM_ONSET).getNow(Long.MAX_VALUE);
+    }
+
+    @Override
+    public void onAlarm(String rollout, long timeMillis, Evidence evidence) {
+        events.getTime(rollout, Action.Trigger.EVIDENCE).complete(timeMillis);
+        clock.printProgress(String.format(
+                Locale.ROOT,
+                "%s: the evidence crosses the threshold at %.2f s: %s of %s, %d events on canaries",
+                rollout,
+                timeMillis / 1e3,
+                evidence.getRule(),
+                evidence.getMetricName(),
+                evidence.getCanary().getEventCount()));
+    }
+
+    /** See {@link ReferenceGate#getWithdrawalMillis}. */
+    IntToLongFunction getWithdrawalMillis(String rollout) {
+        return referenceGate.getWithdrawalMillis(rollout);
     }
 
     void start() {

@@ -11,6 +11,7 @@ import dev.koru.simulator.fault.Undo;
 import dev.koru.simulator.fleet.FleetLayout;
 import dev.koru.simulator.measurement.UplinkUsage;
 import dev.koru.simulator.scenario.Action;
+import dev.koru.simulator.scenario.Link;
 import dev.koru.simulator.wire.FleetCounters;
 import dev.koru.simulator.wire.FleetEvent;
 import java.io.IOException;
@@ -31,7 +32,10 @@ record FleetActions(RunContext context, LoadFigures figures) {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
     Undo applyAction(Action action, RandomGenerator random) throws IOException, InterruptedException {
-        BitSet robots = selectRobots(action, random);
+        BitSet selected = selectRobots(action, random);
+        BitSet robots = action.kind() == Action.Kind.LIMIT_UPLINK || action.link() == Link.UPLINK
+                ? context.model().getLayout().expandToSites(selected)
+                : selected;
         context.clock()
                 .printProgress("Action: " + Json.formatEnum(action.kind()) + " on " + robots.cardinality() + " robots");
         return switch (action.kind()) {
@@ -91,17 +95,10 @@ record FleetActions(RunContext context, LoadFigures figures) {
     }
 
     private Undo limitUplinks(BitSet robots, Action action) {
-        FleetLayout layout = context.model().getLayout();
-        BitSet siteRobots = new BitSet();
-        robots.stream()
-                .map(robot -> layout.getCohortOfRobot(robot).siteIndex())
-                .distinct()
-                .mapToObj(layout.getSites()::get)
-                .forEach(site -> siteRobots.set(site.firstRobot(), site.firstRobot() + site.robotCount()));
         FleetCounters start = context.workers().sumCounters();
         long startMillis = context.clock().getMillis();
         sendEvent(
-                siteRobots,
+                robots,
                 FleetEvent.newBuilder()
                         .setUplinkLimit(FleetEvent.UplinkLimit.newBuilder()
                                 .setMegabitsPerSecond(requireNonNullElse(action.megabitsPerSecond(), 0.0))
@@ -111,7 +108,7 @@ record FleetActions(RunContext context, LoadFigures figures) {
             UplinkUsage usage = UplinkUsage.computeUsage(
                     start, context.workers().sumCounters(), context.clock().getMillis() - startMillis);
             figures.uplinks.add(usage);
-            sendEvent(siteRobots, FleetEvent.newBuilder().setUplinkLimit(FleetEvent.UplinkLimit.getDefaultInstance()));
+            sendEvent(robots, FleetEvent.newBuilder().setUplinkLimit(FleetEvent.UplinkLimit.getDefaultInstance()));
             context.clock().printProgress("Ended the limit of the uplinks: " + usage.describe());
         };
     }

@@ -3,6 +3,8 @@ package dev.koru.simulator.live;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.server.local.KoruLauncher;
+import dev.koru.simulator.scenario.Action;
+import dev.koru.simulator.scenario.Scenario;
 import dev.koru.simulator.worker.WorkerProtocol;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -14,7 +16,7 @@ final class LocalWorkers {
     /** A robot has two sockets and a third while it downloads, and a process may be limited to 20,000. */
     private static final int MAX_ROBOTS_PER_WORKER = 7_000;
 
-    private static final int MIN_ROBOTS_PER_THREAD = 1_500;
+    private static final int MIN_REPORTS_PER_THREAD_SECOND = 15_000;
 
     /**
      * Real robots do not pause together for garbage collection or recompilation, and do not share cores with the compilers
@@ -27,6 +29,9 @@ final class LocalWorkers {
 
     /** A robot keeps several models in memory, in arrays that grow by doubling. */
     private static final long HEAP_PER_MODEL_BYTE = 6;
+
+    /** Covers the readings of the last seconds as objects, and a spool of some minutes. */
+    private static final long HEAP_PER_READING_PER_SECOND = 1_000;
 
     private LocalWorkers() {}
 
@@ -52,19 +57,26 @@ final class LocalWorkers {
     static void startWorkers(
             int workerCount,
             int robotCount,
-            long modelSizeBytes,
+            Scenario scenario,
             NodeAddress coordinator,
             Path clusterDirectory,
             Path logDirectory)
             throws IOException {
         int robotsPerWorker = robotCount / workerCount;
+        long reportsPerSecond = Math.round(robotsPerWorker
+                * scenario.live().actions().stream()
+                        .mapToDouble(Action::reportsPerSecond)
+                        .max()
+                        .orElse(10));
         int threadCount = Math.max(
                 1,
                 Math.min(
-                        robotsPerWorker / MIN_ROBOTS_PER_THREAD,
+                        (int) (reportsPerSecond / MIN_REPORTS_PER_THREAD_SECOND),
                         Runtime.getRuntime().availableProcessors() / workerCount));
-        long heapMebibytes =
-                128 + robotsPerWorker / 2 + ((robotsPerWorker * HEAP_PER_MODEL_BYTE * modelSizeBytes) >> 20);
+        long modelBytes =
+                robotsPerWorker * HEAP_PER_MODEL_BYTE * scenario.live().modelSizeBytes();
+        long readingBytes = reportsPerSecond * scenario.metrics().size() * HEAP_PER_READING_PER_SECOND;
+        long heapMebibytes = 128 + robotsPerWorker / 2 + ((modelBytes + readingBytes) >> 20);
         // The heap above the soft limit absorbs the allocations of a rollback during a collection.
         String javaOptions = LOW_PAUSE_OPTIONS
                 + " -XX:ActiveProcessorCount=%d -XX:SoftMaxHeapSize=%dm -Xms%dm -Xmx%<dm"

@@ -112,6 +112,7 @@ final class RolloutRun {
                 context.events().getTime(name, Action.Trigger.HARM_ONSET).getNow(null),
                 copyHarmedRobots(),
                 context.events().getTime(name, Action.Trigger.EVIDENCE).getNow(null),
+                context.observer().getWithdrawalMillis(name),
                 script.getSuspendMillis(),
                 script.listRecords());
     }

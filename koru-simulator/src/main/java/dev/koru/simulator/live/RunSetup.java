@@ -109,7 +109,7 @@ record RunSetup(
             LocalWorkers.startWorkers(
                     workers.getSize(),
                     model.getLayout().getRobotCount(),
-                    model.getScenario().live().modelSizeBytes(),
+                    model.getScenario(),
                     address,
                     directory.root(),
                     workDirectory);

@@ -10,17 +10,23 @@ import org.jspecify.annotations.Nullable;
  * How long the harmed robots ran the candidate after the onset, whether a probe, a lease or a rollback ended that.
  *
  * @param onsetToFirstRevertMs until each reachable harmed robot first began to leave the candidate
+ * @param evidenceToFirstRevertMs the same from the reference gate's withdrawal of the robot's cohort, where that came first
  * @param returnedRobotCount the harmed robots that activated it again after that
  * @param maxReturnMs the longest time that one robot's returns added
  */
 public record HarmExposure(
-        Distribution onsetToFirstRevertMs, int returnedRobotCount, long maxReturnMs, long robotSeconds) {
+        Distribution onsetToFirstRevertMs,
+        @Nullable Distribution evidenceToFirstRevertMs,
+        int returnedRobotCount,
+        long maxReturnMs,
+        long robotSeconds) {
 
     /** Sums the activations of the harmed robots. Thread-safe. */
     static final class Collector {
         private final long scriptedOnsetMillis;
         private final long endMillis;
         private final LongStream.Builder firstRevertMillis = LongStream.builder();
+        private final LongStream.Builder evidenceDelays = LongStream.builder();
         private int returnedRobotCount;
         private long maxReturnMillis;
         private long robotMillis;
@@ -31,7 +37,7 @@ public record HarmExposure(
         }
 
         /** {@code activations} are those of the candidate, in time order. */
-        void addRobot(RobotTimeline robot, List<Activation> activations) {
+        void addRobot(RobotTimeline robot, List<Activation> activations, long withdrawalMillis) {
             List<Activation> harmful = activations.stream()
                     .filter(activation -> activation.revertStartMillis() > scriptedOnsetMillis)
                     .toList();
@@ -46,6 +52,9 @@ public record HarmExposure(
                 if (reachable) {
                     firstRevertMillis.accept(revertMillis);
                 }
+                if (reachable && withdrawalMillis <= revertMillis) {
+                    evidenceDelays.accept(revertMillis - withdrawalMillis);
+                }
                 returnedRobotCount += harmful.size() > 1 ? 1 : 0;
                 maxReturnMillis = Math.max(maxReturnMillis, returnMillis);
                 robotMillis += computeHarmMillis(harmful.get(0)) + returnMillis;
@@ -58,7 +67,12 @@ public record HarmExposure(
                     Distribution.summarizeValues(firstRevertMillis.build().map(millis -> millis - onsetMillis));
             return delays == null
                     ? null
-                    : new HarmExposure(delays, returnedRobotCount, maxReturnMillis, robotMillis / 1_000);
+                    : new HarmExposure(
+                            delays,
+                            Distribution.summarizeValues(evidenceDelays.build()),
+                            returnedRobotCount,
+                            maxReturnMillis,
+                            robotMillis / 1_000);
         }
 
         private long computeHarmMillis(Activation activation) {

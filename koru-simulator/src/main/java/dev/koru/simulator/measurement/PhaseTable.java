@@ -31,6 +31,9 @@ public final class PhaseTable {
         }
         if (exposure != null) {
             table.addRow("Onset to a harmed robot's first revert", exposure.onsetToFirstRevertMs());
+            if (exposure.evidenceToFirstRevertMs() != null) {
+                table.addRow("Reference gate's withdrawal to that revert", exposure.evidenceToFirstRevertMs());
+            }
         }
         if (phases != null) {
             table.addFanOut(phases);

@@ -13,6 +13,7 @@ import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.GateStep;
 import dev.koru.simulator.fleet.FleetLayout;
 import dev.koru.simulator.wire.HealthSignal;
 import java.io.IOException;
@@ -24,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,18 +36,25 @@ import org.jspecify.annotations.Nullable;
  * moment at which its robot could first send it. It sees the built-in incidents only. Not thread-safe.
  */
 public final class ReferenceGate {
-    /** Receives the first rollback of each rollout. */
+    /** Connects the gate to the run. */
     public interface Listener {
+        /** Returns the scripted onset of a rollout's harm, or {@link Long#MAX_VALUE} while it is unknown. */
+        long getOnsetMillis(String rolloutName);
+
+        /** Receives the first rollback of each rollout. */
         void onAlarm(String rolloutName, long timeMillis, Evidence evidence);
     }
 
     /** A check can scan all cohorts, so a large fleet has one per several milliseconds. An alarm gets the time of their first signal. */
     private static final int COHORTS_PER_MILLISECOND = 3_000;
 
+    private static final int ALL_COHORTS = -1;
+
     private record QueuedSignal(HealthSignal signal, long arrivalIndex) {}
 
     private final Map<String, Integer> robotIndexes = new HashMap<>();
     private final Set<String> alarmedRollouts = new HashSet<>();
+    private final Map<String, Map<Integer, Long>> withdrawalsByRollout = new ConcurrentHashMap<>();
     private final PriorityQueue<QueuedSignal> signals = new PriorityQueue<>(
             Comparator.<QueuedSignal>comparingLong(queued -> queued.signal().getTimeMillis())
                     .thenComparingLong(QueuedSignal::arrivalIndex));
@@ -97,16 +107,42 @@ public final class ReferenceGate {
         }
     }
 
+    /**
+     * Returns, for a robot's index, when this gate first took its cohort off the candidate after the onset of harm, for a
+     * probe or a rollback, or {@link Long#MAX_VALUE}. Thread-safe.
+     */
+    public IntToLongFunction getWithdrawalMillis(String name) {
+        Map<Integer, Long> times = getWithdrawals(name);
+        return robotIndex -> Math.min(
+                times.getOrDefault(cohortIdByRobot[robotIndex], Long.MAX_VALUE),
+                times.getOrDefault(ALL_COHORTS, Long.MAX_VALUE));
+    }
+
+    private Map<Integer, Long> getWithdrawals(String name) {
+        return withdrawalsByRollout.computeIfAbsent(name, absent -> new ConcurrentHashMap<>());
+    }
+
     private void checkAlarm(long timeMillis) {
         String name = rolloutName;
         if (name != null && !alarmedRollouts.contains(name)) {
-            gate.peekStep(originEpochMillis + timeMillis)
-                    .filter(step -> step.getRollbacksCount() > 0)
-                    .ifPresent(step -> {
-                        alarmedRollouts.add(name);
-                        listener.onAlarm(
-                                name, uncheckedSinceMillis, step.getRollbacks(0).getEvidence());
-                    });
+            gate.peekStep(originEpochMillis + timeMillis).ifPresent(step -> recordStep(name, step));
+        }
+    }
+
+    private void recordStep(String name, GateStep step) {
+        if (uncheckedSinceMillis >= listener.getOnsetMillis(name)) {
+            Map<Integer, Long> times = getWithdrawals(name);
+            Stream.concat(
+                            step.getOldArmCohortIdsList().stream(),
+                            step.getRollbacksList().stream()
+                                    .flatMap(rollback -> rollback.getCohortIdsCount() == 0
+                                            ? Stream.of(ALL_COHORTS)
+                                            : rollback.getCohortIdsList().stream()))
+                    .forEach(cohortId -> times.putIfAbsent(cohortId, uncheckedSinceMillis));
+        }
+        if (step.getRollbacksCount() > 0) {
+            alarmedRollouts.add(name);
+            listener.onAlarm(name, uncheckedSinceMillis, step.getRollbacks(0).getEvidence());
         }
     }
 

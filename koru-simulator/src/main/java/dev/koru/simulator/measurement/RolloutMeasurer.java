@@ -107,7 +107,7 @@ public final class RolloutMeasurer {
             addActivation(timeline, activation, rolledBack);
         }
         if (rollout.harmedRobots().get(robot.getRobotIndex())) {
-            exposure.addRobot(timeline, activations);
+            exposure.addRobot(timeline, activations, rollout.withdrawalMillis().applyAsLong(robot.getRobotIndex()));
         }
         countStaleGrants(robot);
     }

@@ -47,7 +47,8 @@ public record Action(
         @Nullable Double megabitsPerSecond,
         @Nullable Double loadShare,
         int queueKilobytes,
-        @Nullable String region) {
+        @Nullable String region,
+        Link link) {
     public Action {
         Checks.require(kind != null, "kind is required");
         if (count != null) {
@@ -71,6 +72,7 @@ public record Action(
         Checks.requireRange("megabits_per_second", requireNonNullElse(megabitsPerSecond, 1.0), 0.01, 1e6);
         Checks.requireRange("load_share", requireNonNullElse(loadShare, 1.0), 0.01, 100);
         Checks.require(region == null || target == Target.REGION, "region requires target region");
+        Checks.require(link == Link.ROBOT || kind == Kind.OUTAGE, "link requires kind outage");
         Checks.requireRange("queue_kilobytes", queueKilobytes, 2, 1_000_000);
     }
 

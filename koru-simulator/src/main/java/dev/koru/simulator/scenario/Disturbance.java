@@ -44,7 +44,8 @@ public record Disturbance(
         Duration minModelAge,
         @Nullable Duration maxModelAge,
         Duration carryOver,
-        boolean oldModelOnly) {
+        boolean oldModelOnly,
+        Link link) {
 
     public Disturbance {
         metrics = MetricTable.normalizeNames(metrics);
@@ -99,7 +100,35 @@ public record Disturbance(
                 Duration.ZERO,
                 null,
                 Duration.ZERO,
-                false);
+                false,
+                Link.ROBOT);
+    }
+
+    /** Returns an outage of the uplinks of this disturbance's sites, from {@code lead} before its onset. */
+    public Disturbance createUplinkOutage(Duration lead, Duration outageDuration) {
+        return new Disturbance(
+                Kind.OUTAGE,
+                metrics,
+                1,
+                0,
+                Duration.ZERO,
+                meanInterval,
+                1,
+                1,
+                scope,
+                name,
+                drawnFrom,
+                1,
+                1,
+                null,
+                stage,
+                onset.minus(lead),
+                outageDuration,
+                Duration.ZERO,
+                null,
+                Duration.ZERO,
+                false,
+                Link.UPLINK);
     }
 
     /** What happens to an affected robot. */
@@ -118,8 +147,8 @@ public record Disturbance(
         LINK_CUT("metrics", "probability"),
         /** With {@code probability}, the robot stops working before an incident of {@code metrics} is reported. */
         HALT("metrics", "probability"),
-        /** The link is down. */
-        OUTAGE,
+        /** The link is down, and meanwhile the rates of {@code metrics} are multiplied by {@code factor}. */
+        OUTAGE("link", "metrics", "factor"),
         /** The robot does not work for {@code timeFraction} of the time. */
         IDLE("time_fraction"),
         /** The robot is switched off in an orderly way. */

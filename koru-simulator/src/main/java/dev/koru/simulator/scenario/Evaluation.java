@@ -62,17 +62,22 @@ public record Evaluation(
      * @param minMetrics the minimum number of harmed metrics, or null for 1
      * @param maxMetrics the maximum number of harmed metrics, or null for {@code minMetrics}
      * @param scopes the equally likely kinds of scope, or empty for all except labels
+     * @param offlineFor if present, the harm starts in the watch, during an uplink outage of its sites that lasts this long
      */
     public record DrawnHarm(
             double minFactor,
             double maxFactor,
             @Nullable Integer minMetrics,
             @Nullable Integer maxMetrics,
-            List<Scope> scopes) {
+            List<Scope> scopes,
+            @Nullable Duration offlineFor) {
         private static final List<Scope> DEFAULT_SCOPES =
                 List.of(Scope.FLEET, Scope.SITE, Scope.HARDWARE_REVISION, Scope.TASK, Scope.COHORT);
 
         public DrawnHarm {
+            if (offlineFor != null) {
+                Checks.requirePositive("offline_for", offlineFor);
+            }
             int minMetricCount = requireNonNullElse(minMetrics, 1);
             Checks.requireRange("min_metrics", minMetricCount, 1, Long.SIZE);
             Checks.requireRange(

@@ -149,9 +149,14 @@ public record Nuisance(
         }
     }
 
-    /** Link losses of a fraction of the sites, once per stage, for half of the stage up to {@code maxDuration}. */
-    public record SiteOutages(double fraction, Duration maxDuration) {
+    /**
+     * Link losses of a fraction of the sites, once per stage, for half of the stage up to {@code maxDuration}.
+     *
+     * @param incidentFactor multiplies all incident rates of the site during its outage
+     */
+    public record SiteOutages(double fraction, Duration maxDuration, double incidentFactor) {
         public SiteOutages {
+            Checks.requireRange("incident_factor", incidentFactor, 0, 1_000);
             Checks.requireRange("fraction", fraction, 0, 1);
         }
     }

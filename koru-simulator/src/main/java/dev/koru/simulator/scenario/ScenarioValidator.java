@@ -103,6 +103,9 @@ final class ScenarioValidator {
                     !drawnHarm.resolveScopes().contains(Disturbance.Scope.LABEL)
                             || !scenario.fleet().labels().isEmpty(),
                     "evaluation.drawn_harm.scopes has label, but fleet.labels is empty");
+            Checks.require(
+                    drawnHarm.offlineFor() == null || evaluation.watchDuration().toHours() >= 1,
+                    "evaluation.drawn_harm.offline_for requires an evaluation.watch_duration of at least 1h");
         }
         for (Disturbance disturbance : scenario.history().disturbances()) {
             Checks.require(
@@ -128,6 +131,11 @@ final class ScenarioValidator {
                             || scenario.fleet().listLabels().contains(disturbance.name()),
                     "%s.name must be one of the labels %s, but is '%s'"
                             .formatted(path, scenario.fleet().listLabels(), disturbance.name()));
+            if (kind == Kind.OUTAGE && disturbance.link() == Link.UPLINK) {
+                Checks.require(!listKey.equals("effects"), path + ": link uplink is not valid in effects");
+                Stream.of("min_model_age", "max_model_age", "old_model_only")
+                        .forEach(key -> requireDefault(path + "." + key, "with link uplink"));
+            }
             if (kind == Kind.EXCLUSION) {
                 Checks.require(
                         listKey.equals("scripted_nuisance"),
@@ -146,6 +154,7 @@ final class ScenarioValidator {
             long mask = toMask(path, disturbance.metrics());
             Checks.require(
                     !kind.getKeys().contains("metrics")
+                            || (kind == Kind.OUTAGE && disturbance.factor() == 1)
                             || disturbance.addedPerHour() > 0
                             || IntStream.range(0, metrics.getCount())
                                     .anyMatch(metric -> (mask >> metric & 1) != 0

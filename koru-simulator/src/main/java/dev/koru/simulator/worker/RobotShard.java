@@ -28,6 +28,8 @@ final class RobotShard implements SiteListener {
     private static final int LOOKAHEAD_MILLIS = 150;
     private static final int TICK_MILLIS = 10;
     private static final int TICKS_PER_SECOND = 1_000 / TICK_MILLIS;
+    /** Bounds the prepared reports of a shard that is behind its schedule. */
+    private static final int MAX_TICKS_PER_RUN = 50;
     /** Each tick visits every tenth robot, so a robot in a storm submits its reports every 100 ms. */
     private static final int TICKS_PER_VISIT = 10;
     /** The start waits for this many connecting robots per gateway. The action {@code reconnect} has no such limit. */
@@ -172,7 +174,7 @@ final class RobotShard implements SiteListener {
     private void runDueTicks() {
         long nowMillis = factory.clock().getAsLong();
         long firstTickIndex = tickIndex;
-        while (getModelMillis() < nowMillis + LOOKAHEAD_MILLIS) {
+        while (getModelMillis() < nowMillis + LOOKAHEAD_MILLIS && tickIndex - firstTickIndex < MAX_TICKS_PER_RUN) {
             prepareNextTick();
         }
         watermarkMillis = getModelMillis();

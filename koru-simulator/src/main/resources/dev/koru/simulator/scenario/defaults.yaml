@@ -41,7 +41,7 @@ nuisance:
   idling: {mean_working: 50m, mean_idle: 10m}
   dropouts: {per_robot_hour: 0.2, incident_probability: 0.02, min_duration: 10s, mean_extra_duration: 30s}
   cohort_outages: {per_day: 0.24, min_duration: 1m, max_duration: 5m}
-  site_outages: {fraction: 0.07, max_duration: 2h}
+  site_outages: {fraction: 0.07, max_duration: 2h, incident_factor: 1}
   lasting_changes: {per_week: 0}
   schedules: {fraction: 0, shutdown: false}
   demand: {scale: 1}
@@ -54,19 +54,19 @@ history:
     - {kind: rate, metrics: [all], factor: 1, added_per_hour: 0, ramp: 0s, mean_interval: 5s, probability: 1,
        time_fraction: 1, scope: fleet, name: null, drawn_from: canaries, site_fraction: 1, robot_fraction: 1,
        max_robots: null, stage: 1, onset: 0s, duration: null, min_model_age: 0s, max_model_age: null, carry_over: 0s,
-       old_model_only: false}
+       old_model_only: false, link: robot}
 
 effects:
   - {kind: rate, metrics: [takeover], factor: 1, added_per_hour: 0, ramp: 0s, mean_interval: 5s, probability: 1,
      time_fraction: 1, scope: fleet, name: null, drawn_from: canaries, site_fraction: 1, robot_fraction: 1,
      max_robots: null, stage: 1, onset: 0s, duration: null, min_model_age: 0s, max_model_age: null, carry_over: 0s,
-     old_model_only: false}
+     old_model_only: false, link: robot}
 
 scripted_nuisance:
   - {kind: rate, metrics: [all], factor: 1, added_per_hour: 0, ramp: 0s, mean_interval: 5s, probability: 1,
      time_fraction: 1, scope: fleet, name: null, drawn_from: canaries, site_fraction: 1, robot_fraction: 1,
      max_robots: null, stage: 1, onset: 0s, duration: null, min_model_age: 0s, max_model_age: null, carry_over: 0s,
-     old_model_only: false}
+     old_model_only: false, link: robot}
 
 rollout:
   stages: []

@@ -22,4 +22,4 @@ live:
   actions:
     - {kind: null, at: stage_active, stage: null, delay: 0s, duration: null, target: leader, direction: both, ports: [],
        robots: all, count: null, reports_per_second: 10, backlog: 0s, acknowledgement_loss: 0, event_metrics: [],
-       sync_delay: 0s, megabits_per_second: null, load_share: null, queue_kilobytes: 256, region: null}
+       sync_delay: 0s, megabits_per_second: null, load_share: null, queue_kilobytes: 256, region: null, link: robot}

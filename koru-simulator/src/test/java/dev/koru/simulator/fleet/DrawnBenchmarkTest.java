@@ -121,6 +121,24 @@ class DrawnBenchmarkTest {
     }
 
     @Test
+    void startsOfflineHarmInTheWatchAfterItsSitesUplinkHasFailed() {
+        FleetModel model = createModel("""
+                fleet: {robots: 2000}
+                evaluation: {watch_duration: 2d, drawn_harm: {min_factor: 3, max_factor: 10, scopes: [site], offline_for: 4h}}
+                """, 1);
+
+        List<StageScript.Entry> entries =
+                model.createStageScript(4, BitSet.valueOf(new long[] {1})).getEntries();
+
+        assertThat(entries).hasSize(2);
+        assertThat(entries.get(1).disturbance().kind()).isEqualTo(Disturbance.Kind.OUTAGE);
+        assertThat(entries.get(1).robots()).isEqualTo(entries.get(0).robots());
+        assertThat(entries.get(1).disturbance().onset())
+                .isPositive()
+                .isLessThan(entries.get(0).disturbance().onset());
+    }
+
+    @Test
     void drawsUnnamedScopesIndependently() {
         FleetModel model = createModel("effects: [{factor: 2, scope: cohort}, {factor: 2, scope: cohort}]", 1);
         BitSet canaries = new BitSet();

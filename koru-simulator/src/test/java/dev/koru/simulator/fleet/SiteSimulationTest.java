@@ -205,6 +205,23 @@ class SiteSimulationTest {
     }
 
     @Test
+    void takesDownAWholeSiteInAnUplinkOutageAndRaisesItsIncidentsMeanwhile() {
+        RecordedSite site = new RecordedSite(
+                NO_NUISANCE
+                        + "scripted_nuisance: [{kind: outage, link: uplink, scope: cohort, factor: 2, duration: 50h}]",
+                0);
+
+        site.simulation.advanceTo(100 * HOUR_MILLIS);
+
+        assertThat(site.findEvents("LINK_DOWN")).hasSize(ROBOT_COUNT);
+        assertThat(site.findEvents("STUCK").stream()
+                        .filter(event -> event.timeMillis() < 50 * HOUR_MILLIS)
+                        .count())
+                .isCloseTo(20_000, withinPercentage(3));
+        assertThat(site.findEvents("STUCK").size()).isCloseTo(30_000, withinPercentage(3));
+    }
+
+    @Test
     void rejectsAnUnknownScopeName() {
         assertThatThrownBy(() -> new RecordedSite("effects: [{scope: task, name: weld}]", 0))
                 .hasMessageContaining("no task named 'weld'");

@@ -47,6 +47,7 @@ class ExpectationsTest {
                         0L,
                         new BitSet(),
                         evidenceMillis,
+                        robotIndex -> Long.MAX_VALUE,
                         null,
                         actions),
                 new RolloutResult(

@@ -88,8 +88,12 @@ class RolloutMeasurerTest {
         RolloutResult result = measureRollout();
 
         assertThat(result.exposure())
-                .isEqualTo(
-                        new HarmExposure(new Distribution(1, 2_000, 2_000, 2_000, 2_000, 2_000, 2_000), 1, 3_000, 5));
+                .isEqualTo(new HarmExposure(
+                        new Distribution(1, 2_000, 2_000, 2_000, 2_000, 2_000, 2_000),
+                        new Distribution(1, 300, 300, 300, 300, 300, 300),
+                        1,
+                        3_000,
+                        5));
         assertThat(result.onsetToRevertMs()).isEqualTo(APPEND_MILLIS - ONSET_MILLIS);
     }
 
@@ -135,6 +139,7 @@ class RolloutMeasurerTest {
                 ONSET_MILLIS,
                 BitSet.valueOf(new long[] {1}),
                 evidenceMillis,
+                robotIndex -> 21_700,
                 null,
                 List.of());
         FleetLayout layout =
