@@ -41,6 +41,7 @@ public final class SeedRun {
     private static final Duration WATCH_TIMEOUT = Duration.ofMinutes(10);
     private static final int WATCH_SEED_INTERVAL = 5;
     private static final int REPLACEMENT_SEED_INTERVAL = 2;
+    private static final int REGION_SEED_INTERVAL = 3;
     private static final int RESTORE_SEED_INTERVAL = 3;
     private static final int GATE_COUNT_SEED_INTERVAL = 5;
     private static final Duration PROBE_FAULT_DURATION = Duration.ofMinutes(3);
@@ -57,8 +58,14 @@ public final class SeedRun {
     private SeedRun(long seed) throws IOException {
         this.seed = seed;
         simulation = new Simulation(seed);
-        cluster = new VirtualCluster(simulation);
+        boolean regional = seed % REGION_SEED_INTERVAL == 2;
+        cluster = regional
+                ? new VirtualCluster(simulation, VirtualRegions.drawSpec(simulation))
+                : new VirtualCluster(simulation);
         fleet = new VirtualFleet(simulation);
+        if (regional) {
+            VirtualRegions.drawRoutes(simulation, fleet.getInventory().robots());
+        }
         client = new VirtualClient(simulation, cluster);
         operator = new VirtualOperator(simulation, cluster, fleet, client);
     }
@@ -136,13 +143,15 @@ public final class SeedRun {
         simulation.runFor(PROBE_FAULT_DURATION);
     }
 
-    /** Every member must recover, and a rollout must reach every robot, in half of the runs with one node down for good. */
+    /** Every member must recover, and a rollout must reach every robot, in half of the runs with one node down for good, and with regions in all runs without one of them. */
     private void runLivenessPhase() {
         waitUntil("recover every member", RECOVERY_TIMEOUT, this::hasRecovered);
         waitUntil("confirm the last rollback on every robot", RECOVERY_TIMEOUT, operator::isLastRollbackConfirmed);
-        if (cluster.hasInitialMembers() && simulation.getRandom().nextBoolean()) {
+        if (cluster.hasInitialMembers()
+                && (cluster.hasRegions() || simulation.getRandom().nextBoolean())) {
             simulation.runFor(Duration.ofSeconds(20));
-            new FaultCatalog(simulation, cluster, fleet).stopNode();
+            FaultCatalog catalog = new FaultCatalog(simulation, cluster, fleet);
+            Runnable unused = cluster.hasRegions() ? catalog.loseRegion() : catalog.stopNode();
         }
         AtomicReference<VirtualModel> started = new AtomicReference<>(VirtualModel.INSTALLED);
         retryCommand("start a rollout", () -> {
