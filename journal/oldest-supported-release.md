@@ -40,3 +40,11 @@ of 9eedafde can still hold entries of level 1.
 | Stable ids that are indexes | Every cohort that 0.1.0 created has one |
 | `DesiredState.reverted` | It served agents of 0.1.0 only, and I deleted it at first. But a returned view in an old log has it, and an unknown field halts a replica. It also separates states, whose indexes must agree between releases |
 | `PostedIncidentQueue` | Snapshots and entries of level 2 need it |
+
+## Checks
+
+Nothing would have noticed that deletion, so 9eedafde also wrote 60 random histories with their states and views. `UpgradesTest` replays them,
+and `ViewBuilderTest` compares the views.
+
+At 148a482f, all seven paths of `upgrade.py` passed once, with six robots, 24,000 to 78,000 reports each, and no violation. That includes the two against the
+instructions, and directories that 9eedafde had taken over with entries of levels 1 and 2.

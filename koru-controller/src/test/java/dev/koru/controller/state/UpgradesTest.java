@@ -45,11 +45,12 @@ class UpgradesTest {
     }
 
     /**
-     * 7ed38c35, 2b70d7d2, d3df412f and 8cbf5586 wrote the resources from random histories: each time a snapshot, counted commands
+     * 7ed38c35, 2b70d7d2, d3df412f, 8cbf5586 and 9eedafde wrote the resources from random histories: each time a snapshot, counted commands
      * and the resulting state.
      */
     @ParameterizedTest
-    @ValueSource(strings = {"level-2-logs.gz", "level-3-logs.gz", "level-4-logs.gz", "level-5-logs.gz"})
+    @ValueSource(
+            strings = {"level-2-logs.gz", "level-3-logs.gz", "level-4-logs.gz", "level-5-logs.gz", "level-6-logs.gz"})
     void entriesReplayToTheStatesThatTheirReleaseReached(String resourceName) throws IOException {
         int historyCount = 0;
         try (InputStream resource = openResource(resourceName)) {
