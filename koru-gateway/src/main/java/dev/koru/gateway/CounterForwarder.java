@@ -104,7 +104,7 @@ final class CounterForwarder {
         return shard.getView().getPartitionId(session.getPlacement().siteId());
     }
 
-    private static boolean hasNewEvents(ActivationCounts counts) {
+    static boolean hasNewEvents(ActivationCounts counts) {
         for (int index = 0; index < counts.getCountersCount(); index++) {
             if (counts.getCounters(index).getAgeMillis() == 0) {
                 return true;

@@ -89,7 +89,7 @@ final class ReportForwarder {
         }
         if (frame.getSummariesCount() > 0 || frame.hasStatus()) {
             getPartition().getSummaryLane().addItem(new SummaryItem(rerouteSummaries(frame, nowMillis), nowMillis));
-            if (frame.getSummariesCount() > 0 && hasIncident(frame.getSummaries(frame.getSummariesCount() - 1))) {
+            if (frame.getSummariesCount() > 0 && isUrgent(frame.getSummaries(frame.getSummariesCount() - 1))) {
                 getPartition().requestUrgentFlush();
             }
         }
@@ -210,11 +210,14 @@ final class ReportForwarder {
         return false;
     }
 
-    /** Ignores the model, so that the events of canaries and controls reach the gate equally fast. */
-    private static boolean hasIncident(Summary summary) {
-        return summary.getTakeoverCount() > 0
-                || summary.getSafetyStopCount() > 0
-                || summary.getStuckCount() > 0
+    /**
+     * Ignores the model, so that the events of canaries and controls reach the gate equally fast. Those that the robot counts
+     * have already gone to the controllers.
+     */
+    private static boolean isUrgent(Summary summary) {
+        boolean hasEvents =
+                summary.getTakeoverCount() > 0 || summary.getSafetyStopCount() > 0 || summary.getStuckCount() > 0;
+        return (hasEvents && !CounterForwarder.hasNewEvents(summary.getActivationCounts()))
                 || summary.getPickFailureCount() > 0
                 || summary.getCrashed()
                 || summary.getSelfReverted();

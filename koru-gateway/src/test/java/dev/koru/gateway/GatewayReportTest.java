@@ -3,6 +3,8 @@ package dev.koru.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.StableIds;
 import dev.koru.protocol.report.ColumnReader;
@@ -11,6 +13,7 @@ import dev.koru.protocol.report.ReportColumn;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.report.SummaryColumn;
 import dev.koru.protocol.wire.Acknowledgement;
+import dev.koru.protocol.wire.ClusterSettings;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.ReportBatch;
@@ -97,6 +100,34 @@ class GatewayReportTest {
         robot.sendEverySecond(31, 33);
 
         assertThat(listSummarySequences(0)).contains(5L, 30L).doesNotContain(6L);
+    }
+
+    @Test
+    void sendsNoUrgentBatchForAnEventThatWentStraightToTheControllers() {
+        fixture.publishUpdate(ViewUpdate.newBuilder()
+                .setSettings(ClusterSettings.newBuilder().setFeatureLevel(FeatureLevels.SEVENTH)));
+        fixture.runForMillis(100);
+        ReportFrame.Builder frame = GatewayFixture.Robot.createFrame(1);
+        frame.getSummariesBuilder(0)
+                .setTakeoverCount(1)
+                .setFirstReportSequence(1)
+                .setReportCount(1)
+                .getActivationCountsBuilder()
+                .setFirstReportSequence(1)
+                .setReportCount(1)
+                .addCountersBuilder()
+                .setMetricId(BuiltInMetrics.TAKEOVER)
+                .setRawCount(1)
+                .setDebouncedCount(1);
+
+        robot.sendFrame(frame);
+        robot.waitForHeartbeat();
+
+        assertThat(robot.getAcknowledgements())
+                .extracting(Acknowledgement::getSummarySequence)
+                .contains(1L);
+        assertThat(fixture.ingestRequests)
+                .noneMatch(request -> request.getSummaryBatch().getUrgent());
     }
 
     @Test

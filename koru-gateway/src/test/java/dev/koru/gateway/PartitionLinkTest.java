@@ -67,6 +67,9 @@ class PartitionLinkTest {
                 robots.forEach(sender -> sender.sendFrame(ReportFrame.newBuilder()));
             }
         }
+        // Opens the connection of the report lanes.
+        robots.get(0).sendFrame(GatewayFixture.Robot.createFrame(1));
+        fixture.runForMillis(200);
         fixture.simulation.getNetwork().setLatency("server", Duration.ofMillis(200));
         fixture.runForMillis(500);
         fixture.ingestRequests.clear();
@@ -82,7 +85,7 @@ class PartitionLinkTest {
         }
 
         robots.forEach(sender -> sender.sendFrame(frame));
-        fixture.runForMillis(1500);
+        fixture.runForMillis(1300);
 
         assertThat(fixture.ingestRequests.stream()
                         .mapToLong(request -> request.getReportBatch().getBody().size())

@@ -2,6 +2,8 @@ package dev.koru.consensus.core;
 
 /** Decides when a replica needs a snapshot, and bounds the size of its log (section 5.1). */
 public final class Compaction {
+    private static final long MIN_EARLY_INTERVAL_BYTES = 4 << 20;
+
     private final RaftLog log;
     private final long intervalBytes;
     private final boolean hasDiscardedState;
@@ -26,7 +28,7 @@ public final class Compaction {
      * A group of a later generation always has a snapshot, for the replicas that discarded an earlier one.
      */
     public boolean isSnapshotDue(long appliedIndex, double intervalFraction) {
-        return log.countBytes(log.getSnapshotIndex(), appliedIndex) >= intervalFraction * getThresholdBytes()
+        return log.countBytes(log.getSnapshotIndex(), appliedIndex) >= intervalFraction * getReplayLimitBytes()
                 || (isSnapshotRequested && appliedIndex > log.getSnapshotIndex())
                 || (log.getSnapshotIndex() == 0
                         && log.getConfigurationAt(appliedIndex).getGeneration() > 1);
@@ -63,6 +65,11 @@ public final class Compaction {
         isSnapshotRequested = false;
         long neededBytes = log.countBytes(slowestMatchIndex, log.getSnapshotIndex());
         log.compactPrefix(Math.max(intervalBytes / 8, Math.min(neededBytes, 2 * getThresholdBytes())));
+    }
+
+    /** A small snapshot is cheap, and replaying the log on a cold JVM is not. See journal/power-loss.md. */
+    private long getReplayLimitBytes() {
+        return Math.min(getThresholdBytes(), Math.max(MIN_EARLY_INTERVAL_BYTES, 2 * snapshotBytes));
     }
 
     private long getThresholdBytes() {

@@ -16,6 +16,11 @@ import java.util.WeakHashMap;
  */
 final class CountPublisher {
     private static final long MIN_INTERVAL_MILLIS = 10;
+    private static final long MAX_INTERVAL_MILLIS = 200;
+
+    /** After an update, the next one waits this many times its duration, so that an event storm leaves the thread to the log. */
+    private static final long PAUSE_FACTOR = 10;
+
     private static final long OBSERVED_MODELS_PERIOD_MILLIS = 1000;
 
     /** A controller ignores updates for a while if a forced recovery has set the log clock back. */
@@ -68,7 +73,6 @@ final class CountPublisher {
             nextCompleteUpdateMillis = nowMillis + COMPLETE_UPDATE_PERIOD_MILLIS;
         }
         publishedVersion = state.getCountVersion();
-        nextPublicationMillis = nowMillis + MIN_INTERVAL_MILLIS;
         PartitionUpdate header = createHeader(state, nowMillis);
         CountUpdate.ReferenceClock referenceClock = CountUpdate.ReferenceClock.newBuilder()
                 .setId(clockId)
@@ -93,6 +97,9 @@ final class CountPublisher {
                                     .build()));
             sentVersions.put(connection, publishedVersion);
         }
+        long durationMillis = context.eventLoop().getTimeMillis() - nowMillis;
+        nextPublicationMillis =
+                nowMillis + Math.max(MIN_INTERVAL_MILLIS, Math.min(MAX_INTERVAL_MILLIS, PAUSE_FACTOR * durationMillis));
     }
 
     private PartitionUpdate createHeader(PartitionQueries state, long nowMillis) {

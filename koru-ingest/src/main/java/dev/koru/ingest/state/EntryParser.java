@@ -31,6 +31,7 @@ import java.util.Locale;
  */
 public final class EntryParser {
     private final ColumnReader<SummaryColumn> summaryColumns = new ColumnReader<>(SummaryColumn.class);
+    private final MetricNamesCache metricNames = new MetricNamesCache();
     private final ColumnReader<ReportColumn> reportColumns = new ColumnReader<>(ReportColumn.class);
 
     /** The effect of an entry. It is valid until the parser reads the next one. */
@@ -130,7 +131,7 @@ public final class EntryParser {
         BatchRows<SummaryColumn> rows = new BatchRows<>(
                 summaryColumns,
                 batch.getModelIdsCount(),
-                MetricNames.parseTable(batch.getMetricNamesList()),
+                metricNames.parseTable(batch.getMetricNamesList()),
                 batch.getMetrics().toByteArray());
         rows.checkReferences(SummaryColumn.MODEL_INDEX, SummaryColumn.METRIC_NAMES_INDEX, SummaryColumn.METRICS_BYTES);
         for (int row = 0, offset = 0; decodesPayload && row < summaryColumns.getRowCount(); row++) {
@@ -156,7 +157,7 @@ public final class EntryParser {
         BatchRows<ReportColumn> rows = new BatchRows<>(
                 reportColumns,
                 batch.getModelIdsCount(),
-                MetricNames.parseTable(batch.getMetricNamesList()),
+                metricNames.parseTable(batch.getMetricNamesList()),
                 batch.getReports().toByteArray());
         rows.checkReferences(ReportColumn.MODEL_INDEX, ReportColumn.METRIC_NAMES_INDEX, ReportColumn.SIZE_BYTES);
         for (int row = 0, offset = 0; decodesPayload && row < reportColumns.getRowCount(); row++) {

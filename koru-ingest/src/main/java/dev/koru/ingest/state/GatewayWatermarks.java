@@ -15,6 +15,9 @@ final class GatewayWatermarks {
     private long watermarkMillis;
     private long membershipVersion;
 
+    /** No gateway's deadline is earlier, so most entries need not visit every gateway. */
+    private long minDeadlineMillis = Long.MIN_VALUE;
+
     GatewayWatermarks(PartitionSnapshot snapshot) {
         snapshot.getGatewaysList().forEach(gateway -> liveGateways.put(gateway.getBootId(), gateway));
         watermarkMillis = snapshot.getWatermarkMillis();
@@ -45,7 +48,13 @@ final class GatewayWatermarks {
 
     /** Returns true if a gateway timed out. */
     boolean removeSilentGateways(long clockMillis) {
+        if (clockMillis <= minDeadlineMillis) {
+            return false;
+        }
         boolean removed = liveGateways.values().removeIf(gateway -> gateway.getDeadlineMillis() < clockMillis);
+        minDeadlineMillis = liveGateways.values().stream()
+                .mapToLong(PartitionSnapshot.Gateway::getDeadlineMillis)
+                .reduce(clockMillis + GATEWAY_TIMEOUT_MILLIS, Math::min);
         membershipVersion += removed ? 1 : 0;
         return removed;
     }

@@ -2,6 +2,8 @@ package dev.koru.protocol.report;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.protocol.wire.PackedColumns;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
@@ -11,8 +13,10 @@ import java.util.Arrays;
  * @param <C> the columns, in their serialized order
  */
 public final class ColumnReader<C extends Enum<C>> {
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
     private final long[][] columns;
-    private long[] words = new long[1];
+    private byte[] words = new byte[Long.BYTES];
     private int rowCount;
 
     public ColumnReader(Class<C> columnType) {
@@ -32,9 +36,9 @@ public final class ColumnReader<C extends Enum<C>> {
     public void unpackColumns(PackedColumns packed, int columnCount) throws InvalidProtocolBufferException {
         validateColumns(packed, columnCount);
         rowCount = packed.getRowCount();
-        if (rowCount >= words.length) {
-            words = new long[2 * rowCount];
-            Arrays.setAll(columns, index -> new long[words.length]);
+        if (rowCount > columns[0].length) {
+            words = new byte[(2 * rowCount + 1) * Long.BYTES];
+            Arrays.setAll(columns, index -> new long[2 * rowCount]);
         }
         for (int index = 0; index < columnCount; index++) {
             unpackColumn(packed.getColumns(index), columns[index]);
@@ -76,20 +80,18 @@ public final class ColumnReader<C extends Enum<C>> {
     }
 
     private void unpackColumn(PackedColumns.Column column, long[] values) {
-        column.getWords()
-                .asReadOnlyByteBuffer()
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .asLongBuffer()
-                .get(words, 0, column.getWords().size() / Long.BYTES);
+        column.getWords().copyTo(words, 0);
         long minimum = column.getMinimum();
         int bitWidth = column.getBitWidth();
         long mask = -1L >>> (Long.SIZE - bitWidth);
         long bitOffset = 0;
         for (int row = 0; row < rowCount; row++, bitOffset += bitWidth) {
-            int index = (int) (bitOffset >>> 6);
+            int offset = (int) (bitOffset >>> 6) * Long.BYTES;
             int shift = (int) bitOffset & 63;
+            long word = (long) WORDS.get(words, offset);
+            long nextWord = (long) WORDS.get(words, offset + Long.BYTES);
             // The next word is shifted in two steps, because a shift by 64 has no effect.
-            values[row] = minimum + (((words[index] >>> shift) | (words[index + 1] << 1 << (63 - shift))) & mask);
+            values[row] = minimum + (((word >>> shift) | (nextWord << 1 << (63 - shift))) & mask);
         }
     }
 }
