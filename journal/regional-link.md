@@ -1,6 +1,6 @@
 # Regions on the robot's link, and faults that add no dials
 
-**Problem.** At `9eedafde` on the regional network ([where-time-goes.md](where-time-goes.md)), robots dialled 4,000 times a second while two of
+**Problem.** At `9eedafde` on the regional network ([measurements](where-time-goes-9eedafde.md)), robots dialled 4,000 times a second while two of
 three ingest nodes were cut off, and 250,000 times a second at 1,000,000 robots after the loss of a region. No gateway could help them. On one machine
 such handshakes starved the slow partition that had caused them. And the last 1% of the robots got an order 400 ms after the others.
 
@@ -36,3 +36,16 @@ would drift away from its nearest gateways. The timer of the rebalancing dial wa
 The standby's copy waited up to 400 ms, so that it would not compete with the first copies for the cores of a machine that also runs the simulated
 fleet ([first-rollback.md](first-rollback.md)). On separate machines the gateways are 58% idle, and the wait equals the retransmission that the copy should hide.
 Each thread now writes the copies directly after its active connections. The controllers' reports of which gateways lack an order served only that wait, and are deleted.
+
+## The last robots of a region's loss
+
+At 42,000 robots on the regional network, with a region cut 2 s before the onset, 99% delivered again after 6 to 7 s, with 0.9 to 1.1 dials per lost connection.
+But one to three robots reverted 10 to 12 s after the order. The causes below come from the code, and each is now a case of `RegionalLinkTest`.
+
+| Cause | Change |
+|---|---|
+| A robot's own Wi-Fi dropout made it avoid the regions that it had failed to dial, so its next standby and its next attempts went to the active gateway's region | An exclusion only changes the order. Another region always comes before the one in use |
+| That dropout had also used up its dials for late answers | The limit applies only while it has a standby |
+| Two connections in one region stayed for 2 to 4 minutes | 10 to 20 s |
+
+The run was also short of sockets: after the cut, four gateways with 20,000 descriptors each cannot hold 84,000 connections. One ended with 17,960 active ones and 2 standbys.

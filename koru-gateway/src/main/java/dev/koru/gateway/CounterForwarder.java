@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Passes the changed counters of one active session to the {@link CounterLink}. Runs on its shard's event loop, except where noted. */
+/** Passes the changed counters of one session to the {@link CounterLink}. Runs on its shard's event loop, except where noted. */
 final class CounterForwarder {
     private final RobotSession session;
     private final Shard shard;
@@ -48,19 +48,24 @@ final class CounterForwarder {
             if (summary.getStopped()) {
                 reportingUntilMillis = Long.MIN_VALUE;
             } else if (summary.hasActivationCounts()
-                    && summary.getAgeMillis() <= RobotLimits.LATE_AGE_MILLIS
                     && !ActivationLimits.endsActivation(summary)
-                    && StableIds.toSiteId(summary.getSiteId())
-                            == session.getPlacement().siteId()) {
+                    && isCurrent(summary)) {
                 modelId = summary.getModelId();
                 working = summary.getWorkingMillis() > 0;
                 reportingUntilMillis = nowMillis + PartitionCounter.SILENCE_TIMEOUT_MILLIS;
-                if (hasNewEvents(summary.getActivationCounts())) {
+                if (ActivationLimits.hasNewEvents(summary)) {
                     sendCounters(summary, nowMillis - summary.getAgeMillis());
                 }
             }
         }
         return frame;
+    }
+
+    /** Forwards the counters that a standby connection has brought. The robot's active gateway counts it in the gauges. */
+    void forwardCopy(Summary summary, long nowMillis) {
+        if (isSupported() && isCurrent(summary) && ActivationLimits.hasNewEvents(summary)) {
+            sendCounters(summary, nowMillis - summary.getAgeMillis());
+        }
     }
 
     /** Returns false if the partition can derive the counts of {@code summary} from the previous row. Call it on the lane's thread, for each row. */
@@ -95,6 +100,12 @@ final class CounterForwarder {
         }
     }
 
+    private boolean isCurrent(Summary summary) {
+        return summary.getAgeMillis() <= RobotLimits.LATE_AGE_MILLIS
+                && StableIds.toSiteId(summary.getSiteId())
+                        == session.getPlacement().siteId();
+    }
+
     private boolean isSupported() {
         return FeatureLevels.supportsActivationCounts(
                 shard.getView().getClusterView().settings());
@@ -102,15 +113,6 @@ final class CounterForwarder {
 
     private int getPartitionId() {
         return shard.getView().getPartitionId(session.getPlacement().siteId());
-    }
-
-    static boolean hasNewEvents(ActivationCounts counts) {
-        for (int index = 0; index < counts.getCountersCount(); index++) {
-            if (counts.getCounters(index).getAgeMillis() == 0) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private void sendCounters(Summary summary, long endMillis) {

@@ -32,6 +32,9 @@ final class FrameValidator {
     static List<BlockTotals> validateFrame(ReportFrame frame) {
         frame.getSummariesList().forEach(FrameValidator::validateSummary);
 
+        if (frame.hasCounterCopy()) {
+            validateSummary(frame.getCounterCopy());
+        }
         if (frame.hasStatus()) {
             validateStatus(frame.getStatus());
         }

@@ -217,7 +217,7 @@ final class ReportForwarder {
     private static boolean isUrgent(Summary summary) {
         boolean hasEvents =
                 summary.getTakeoverCount() > 0 || summary.getSafetyStopCount() > 0 || summary.getStuckCount() > 0;
-        return (hasEvents && !CounterForwarder.hasNewEvents(summary.getActivationCounts()))
+        return (hasEvents && !ActivationLimits.hasNewEvents(summary))
                 || summary.getPickFailureCount() > 0
                 || summary.getCrashed()
                 || summary.getSelfReverted();

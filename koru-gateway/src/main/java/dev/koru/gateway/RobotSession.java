@@ -166,6 +166,8 @@ final class RobotSession {
         }
         if (!standby && !hasEarlierGeneration()) {
             forwarder.forwardFrame(frame, blockTotals, awaitedStamp == null, nowMillis);
+        } else if (frame.hasCounterCopy() && !hasEarlierGeneration()) {
+            getCounters().forwardCopy(frame.getCounterCopy(), nowMillis);
         }
         if (frame.hasStatus()) {
             outOfService = frame.getStatus().getKnownGoodModelId() == 0;

@@ -37,6 +37,21 @@ public final class GatewayLink {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayLink.class);
     private static final int MAX_CONCURRENT_ATTEMPTS = 3;
     private static final long ATTEMPT_DELAY_MILLIS = 500;
+
+    /** After this many failures, the cause is the robot's uplink or the whole cluster, which overlapping attempts would load. */
+    private static final int COMMON_CAUSE_FAILURE_COUNT = 2;
+
+    /** The second attempt still follows soon, and in another region, because one region may have failed too. */
+    private static final List<Long> COMMON_CAUSE_ATTEMPT_DELAYS_MILLIS = List.of(1000L, 8000L);
+
+    /** Each millisecond of queueing delay beyond the usual postpones a standby's handshake by this many. */
+    private static final int STANDBY_DELAY_PER_QUEUEING_DELAY = 10;
+
+    private static final long USUAL_QUEUEING_DELAY_MILLIS = 150;
+
+    /** With regions, sockets are usually short because one region has failed, and that one can return. */
+    private static final long REGIONAL_REJECTION_DELAY_MILLIS = 60_000;
+
     private static final long SEARCH_OVERLAP_MILLIS = 1000;
     private static final long FAILOVER_JITTER_MILLIS = 50;
     private static final long RETRY_JITTER_MILLIS = 500;
@@ -90,12 +105,14 @@ public final class GatewayLink {
     private final RegionTable regions;
     private final GatewayPlanner planner;
     private final TokenBucket lateDialLimit;
+    private final CounterCopier counterCopier;
     private final DeadlineTimer connectTimer;
 
     /** Follows {@link #connectTimer}, and ends at the retry time that was current when that expired. */
     private final DeadlineTimer retryTimer;
 
     private final ResponseTimeout responseTimeout = new ResponseTimeout();
+    private final QueueingDelay queueingDelay = new QueueingDelay();
     private final SessionOwner sessionOwner = new SessionOwner();
     private final List<GatewaySession> attempts = new ArrayList<>(1);
     private @Nullable GatewaySession active;
@@ -125,6 +142,7 @@ public final class GatewayLink {
         regions = new RegionTable(eventLoop);
         planner = new GatewayPlanner(eventLoop, random, rotation, regions);
         lateDialLimit = new TokenBucket(LATE_DIALS_PER_SECOND, MAX_LATE_DIAL_BURST, eventLoop.getTimeMillis());
+        counterCopier = new CounterCopier(eventLoop);
         connectTimer = new DeadlineTimer(eventLoop, this::runPlannedAction);
         retryTimer = new DeadlineTimer(eventLoop, this::startAttempt);
     }
@@ -156,6 +174,7 @@ public final class GatewayLink {
                 frame.setAcknowledgementRequested(true);
             }
             active.sendFrame(frame, listener.listHeldOrders());
+            counterCopier.recordFrame(frame, standby);
         }
     }
 
@@ -168,6 +187,11 @@ public final class GatewayLink {
 
     public Optional<NodeAddress> findGateway() {
         return Optional.ofNullable(active).map(GatewaySession::getAddress);
+    }
+
+    /** Returns the time that the latest ping and its answer spent in queues, in both directions together. */
+    public long getQueueingDelayMillis() {
+        return queueingDelay.getDelayMillis();
     }
 
     /** Returns why the robot has no working connection. */
@@ -207,7 +231,10 @@ public final class GatewayLink {
             }
             scheduleNextAttempt();
         } else if (hasHealthyGateway()) {
-            retryTimer.setDeadline(Math.max(eventLoop.getTimeMillis(), retryTimeMillis));
+            long excessMillis = Math.max(0, queueingDelay.getDelayMillis() - USUAL_QUEUEING_DELAY_MILLIS);
+            long uplinkDelayMillis =
+                    Math.min(MAX_STANDBY_DELAY_MILLIS, STANDBY_DELAY_PER_QUEUEING_DELAY * excessMillis);
+            retryTimer.setDeadline(Math.max(eventLoop.getTimeMillis() + uplinkDelayMillis, retryTimeMillis));
         } else if (hasDegradedGateway() && standby != null) {
             retryTimer.setDeadline(search.getNextDialTimeMillis());
         } else {
@@ -229,12 +256,15 @@ public final class GatewayLink {
             return search.takeNextAddress(
                     this::isWorthAnAttempt, address -> planner.isInOtherRegion(address, usedAddresses));
         }
-        if (active != null && active.isOverdue() && !lateDialLimit.tryAcquire(1, eventLoop.getTimeMillis())) {
+        if (active != null
+                && active.isOverdue()
+                && standby != null
+                && !lateDialLimit.tryAcquire(1, eventLoop.getTimeMillis())) {
             return Optional.empty();
         }
         return active != null && standby != null && active.isHealthy()
                 ? planner.takeBetterAddress(active.getAddress(), standby.getAddress())
-                : planner.takeReplacementAddress(this::isWorthAnAttempt, usedAddresses);
+                : planner.takeReplacementAddress(this::isWorthAnAttempt, usedAddresses, !hasHealthyGateway());
     }
 
     /** The only address can be a load balancer, which leads to another gateway when the active one has failed. */
@@ -283,7 +313,11 @@ public final class GatewayLink {
             }
         } else if (!attempts.isEmpty()) {
             if (attempts.size() < MAX_CONCURRENT_ATTEMPTS && (active == null || active.isOverdue())) {
-                connectTimer.setDelay(ATTEMPT_DELAY_MILLIS * attempts.size());
+                boolean commonCause = active == null && failedAttemptCount >= COMMON_CAUSE_FAILURE_COUNT;
+                connectTimer.setDelay(
+                        commonCause
+                                ? COMMON_CAUSE_ATTEMPT_DELAYS_MILLIS.get(attempts.size() - 1)
+                                : ATTEMPT_DELAY_MILLIS * attempts.size());
             }
         } else if (active == null) {
             long jitterMillis =
@@ -387,6 +421,8 @@ public final class GatewayLink {
         }
         failedAttemptCount = session.isHealthy() ? 0 : 1;
         search.reset();
+        queueingDelay.startConnection(
+                session.getRegion(), session.getShortestRoundTripMillis(), eventLoop.getTimeMillis());
         lastRejection = "";
         LOG.debug("Connected to gateway {}", session.getAddress());
         listener.onConnected();
@@ -403,7 +439,8 @@ public final class GatewayLink {
             // The gateway has too few sockets, which an early retry in its region would not change.
             regions.excludeRegion(session.getAddress(), REBALANCE_DELAY_MILLIS);
             if (!planner.hasOtherRegion(active.getAddress())) {
-                standbyDelayMillis = REBALANCE_DELAY_MILLIS;
+                standbyDelayMillis =
+                        regions.getRegionCount() > 0 ? REGIONAL_REJECTION_DELAY_MILLIS : REBALANCE_DELAY_MILLIS;
             }
         }
         if (!rejection.equals(lastRejection)) {
@@ -416,7 +453,15 @@ public final class GatewayLink {
     private void onActiveClosed(GatewaySession session) {
         rotation.continueAfter(session.getAddress());
         planner.recordLostConnection(session.getAddress());
-        if (standby != null) {
+        if (standby != null && standby.isOverdue()) {
+            // The robot's network is probably down. Frames would wait in the socket, and all arrive when it returns.
+            attempts.add(standby);
+            sendHello(standby, false);
+            standby = null;
+            active = null;
+            failedAttemptCount = COMMON_CAUSE_FAILURE_COUNT;
+            listener.onDisconnected();
+        } else if (standby != null) {
             activateSession(standby);
             // The standby can be degraded, so the next attempt has no backoff.
             failedAttemptCount = 0;
@@ -500,6 +545,9 @@ public final class GatewayLink {
         @Override
         public void onRoundTrip(GatewaySession session, long roundTripMillis) {
             regions.recordRoundTrip(session.getAddress(), roundTripMillis);
+            if (session == active) {
+                queueingDelay.recordRoundTrip(roundTripMillis, eventLoop.getTimeMillis());
+            }
         }
 
         private void acceptUpdate(GatewaySession session, DirectiveUpdate update) {
@@ -532,6 +580,7 @@ public final class GatewayLink {
 
         private void checkActiveHealth(boolean changed) {
             if (!hasHealthyGateway() && standby != null) {
+                counterCopier.sendPendingCopy(standby);
                 standby.requestHealth();
             }
             if (changed) {

@@ -25,6 +25,9 @@ final class GatewayPlanner {
     /** A robot returns to a region after one to two times this delay, which grows with each failed attempt. */
     private static final long REGION_REBALANCE_DELAY_MILLIS = 120_000;
 
+    /** The same for a robot whose two connections are in one region. */
+    private static final long SHARED_REGION_DELAY_MILLIS = 10_000;
+
     static final long REBALANCE_DELAY_MILLIS = 600_000;
 
     /** Routes change, and so can a robot's site. */
@@ -107,15 +110,25 @@ final class GatewayPlanner {
                 .isPresent();
     }
 
-    /** Returns the address for a missing or unresponsive connection, which matches {@code filter}. */
-    Optional<NodeAddress> takeReplacementAddress(Predicate<NodeAddress> filter, List<NodeAddress> usedAddresses) {
+    /**
+     * Returns the address for a missing or unresponsive connection, which matches {@code filter}. With {@code urgent}, the
+     * regions of {@code usedAddresses} are the ones in doubt.
+     */
+    Optional<NodeAddress> takeReplacementAddress(
+            Predicate<NodeAddress> filter, List<NodeAddress> usedAddresses, boolean urgent) {
         Predicate<NodeAddress> otherRegion = filter.and(address -> isInOtherRegion(address, usedAddresses));
         // After a failure the rotation decides, because it includes the addresses whose region is unknown.
         Predicate<NodeAddress> firstChoice = otherRegion.and(address -> failedAddress == null);
+        // An exclusion can come from an outage of the robot's own network, so it only changes the order.
+        Predicate<NodeAddress> excludedRegion = filter.and(address -> (urgent || failedAddress == null)
+                && usedAddresses.stream().noneMatch(used -> regions.isSameRegion(address, used)));
         return rotation.findFirstAddress(firstChoice.and(regions::isNearest))
                 .or(() -> rotation.findFirstAddress(firstChoice.and(regions::needsSamples)))
                 .or(() -> rotation.findFirstAddress(firstChoice.and(regions::hasRegion)))
                 .or(() -> rotation.takeNextAddress(otherRegion))
+                .or(() -> regions.findEarliestExclusion(rotation.findAddresses(excludedRegion))
+                        .flatMap(oldest -> rotation.takeNextAddress(
+                                excludedRegion.and(address -> regions.isSameRegion(address, oldest)))))
                 .or(() -> rotation.takeNextAddress(filter.and(address -> !regions.isExcluded(address))))
                 .or(() -> rotation.takeNextAddress(filter));
     }
@@ -142,15 +155,14 @@ final class GatewayPlanner {
             rebalanceCount = 0;
             return new Step(Action.DISCARD_MEASUREMENTS, expiryTimeMillis);
         }
-        if (rebalanceTimeMillis == 0) {
-            boolean changesRegion = regions.getRegionCount() > 0
-                    && (!regions.isNearest(active)
-                            || regions.isSameRegion(active, standby)
-                            || regions.hasUnmeasuredRegion());
-            rebalanceTimeMillis = drawTime(
-                    changesRegion
-                            ? Math.min(REBALANCE_DELAY_MILLIS, REGION_REBALANCE_DELAY_MILLIS * (1 + rebalanceCount))
-                            : REBALANCE_DELAY_MILLIS);
+        long delayMillis = REBALANCE_DELAY_MILLIS;
+        if (regions.isSameRegion(active, standby)) {
+            delayMillis = Math.min(REGION_REBALANCE_DELAY_MILLIS, SHARED_REGION_DELAY_MILLIS * (1 + rebalanceCount));
+        } else if (regions.getRegionCount() > 0 && (!regions.isNearest(active) || regions.hasUnmeasuredRegion())) {
+            delayMillis = Math.min(REBALANCE_DELAY_MILLIS, REGION_REBALANCE_DELAY_MILLIS * (1 + rebalanceCount));
+        }
+        if (rebalanceTimeMillis == 0 || rebalanceTimeMillis > eventLoop.getTimeMillis() + 2 * delayMillis) {
+            rebalanceTimeMillis = drawTime(delayMillis);
         }
         return new Step(Action.DIAL, rebalanceTimeMillis);
     }

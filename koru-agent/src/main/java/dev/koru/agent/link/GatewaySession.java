@@ -11,6 +11,7 @@ import dev.koru.protocol.wire.Hello;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.RobotMessage;
+import dev.koru.protocol.wire.Summary;
 import dev.koru.runtime.Connection;
 import dev.koru.runtime.ConnectionListener;
 import dev.koru.runtime.DeadlineTimer;
@@ -191,9 +192,22 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
     /** Makes the gateway of a standby connection send a heartbeat now, unless an answer is outstanding. */
     void requestHealth() {
         if (!isAwaitingResponse()) {
-            sendFrame(ReportFrame.newBuilder().setAcknowledgementRequested(true), List.of());
+            sendStandbyFrame(ReportFrame.newBuilder());
+        }
+    }
+
+    /** Like {@link #requestHealth}, so an event also shows whether the standby still works. */
+    void sendCounterCopy(Summary copy) {
+        ReportFrame.Builder frame = ReportFrame.newBuilder().setCounterCopy(copy);
+        sessionClock.findMillis(eventLoop.getTimeMillis()).ifPresent(frame::setSessionMillis);
+        sendStandbyFrame(frame);
+    }
+
+    private void sendStandbyFrame(ReportFrame.Builder frame) {
+        if (!isAwaitingResponse()) {
             silenceTimer.setDelay(ACTIVE_SILENCE_TIMEOUT_MILLIS);
         }
+        sendFrame(frame.setAcknowledgementRequested(true), List.of());
     }
 
     @Override

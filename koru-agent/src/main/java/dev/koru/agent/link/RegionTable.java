@@ -1,10 +1,15 @@
 package dev.koru.agent.link;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.koru.protocol.wire.ClusterAddresses;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.NodeAddress;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -112,6 +117,13 @@ final class RegionTable {
 
     boolean isExcluded(NodeAddress address) {
         return testRegion(address, region -> eventLoop.getTimeMillis() < region.exclusionEndMillis);
+    }
+
+    /** Returns one of {@code addresses} whose region's exclusion ends first. */
+    Optional<NodeAddress> findEarliestExclusion(Collection<NodeAddress> addresses) {
+        return addresses.stream()
+                .filter(this::hasRegion)
+                .min(Comparator.comparingLong(address -> requireNonNull(findRegion(address)).exclusionEndMillis));
     }
 
     boolean needsSamples(NodeAddress address) {

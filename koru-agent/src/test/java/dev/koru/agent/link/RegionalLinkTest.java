@@ -13,7 +13,9 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two gateways in each of three regions, whose round trips are up to 30, 120 and 300 ms. */
 class RegionalLinkTest {
@@ -123,6 +125,35 @@ class RegionalLinkTest {
         cluster.runSeconds(90);
 
         assertThat(countRobots("near")).isEqualTo(ROBOT_COUNT);
+        assertStandbysInOtherRegions(cluster.gateways);
+    }
+
+    /** The robots' own outage has closed their connections, excluded regions and used up their dials. */
+    @ParameterizedTest
+    @CsvSource({"4, 1", "7, 0", "7, 1", "7, 3", "12, 0", "12, 2", "12, 5", "30, 0", "30, 4", "30, 8", "30, 20"})
+    void survivesTheLossOfARegionSoonAfterItsOwnOutage(int outageSeconds, int intervalSeconds) {
+        startRobots();
+        robots.forEach(SimulatedRobot::disconnect);
+        cluster.runSeconds(outageSeconds);
+        cluster.simulation.getNetwork().heal();
+        cluster.runSeconds(intervalSeconds);
+
+        nearGateways.forEach(gateway -> gateway.machine.pause());
+        cluster.runSeconds(5);
+
+        assertThat(robots).allMatch(robot -> robot.agent.findLinkFailure().isEmpty());
+        assertThat(countRobots("near")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 7, 12, 30})
+    void hasTwoRegionsSoonAfterItsOwnOutage(int outageSeconds) {
+        startRobots();
+        robots.forEach(SimulatedRobot::disconnect);
+        cluster.runSeconds(outageSeconds);
+        cluster.simulation.getNetwork().heal();
+        cluster.runSeconds(25);
+
         assertStandbysInOtherRegions(cluster.gateways);
     }
 

@@ -57,4 +57,15 @@ public final class ActivationLimits {
             checkRange("a counter's age_millis", counter.getAgeMillis(), Integer.MAX_VALUE);
         }
     }
+
+    /** Returns whether {@code summary} covers reports, and has changed a counter. */
+    public static boolean hasNewEvents(Summary summary) {
+        ActivationCounts counts = summary.getActivationCounts();
+        for (int index = 0; index < counts.getCountersCount(); index++) {
+            if (counts.getCounters(index).getAgeMillis() == 0) {
+                return !endsActivation(summary);
+            }
+        }
+        return false;
+    }
 }

@@ -41,10 +41,10 @@ public final class FrameDecoder {
         for (int index = 0; index < frame.getSummariesCount(); index++) {
             Summary summary = frame.getSummaries(index);
             decoded.setSummaries(
-                    index,
-                    summary.toBuilder()
-                            .setMetricNames(resolveNames(summary.getMetricNames()))
-                            .setAgeMillis((int) Math.min(Integer.MAX_VALUE, summary.getAgeMillis() + transitMillis)));
+                    index, addAge(summary, transitMillis).setMetricNames(resolveNames(summary.getMetricNames())));
+        }
+        if (frame.hasCounterCopy()) {
+            decoded.setCounterCopy(addAge(frame.getCounterCopy(), transitMillis));
         }
         for (int index = 0; index < frame.getBlocksCount(); index++) {
             ReportBlock block = frame.getBlocks(index);
@@ -57,6 +57,11 @@ public final class FrameDecoder {
                             .setAgeMillis(block.getAgeMillis() + transitMillis));
         }
         return decoded.build();
+    }
+
+    private static Summary.Builder addAge(Summary summary, long transitMillis) {
+        return summary.toBuilder()
+                .setAgeMillis((int) Math.min(Integer.MAX_VALUE, summary.getAgeMillis() + transitMillis));
     }
 
     private ByteString resolveNames(ByteString received) {

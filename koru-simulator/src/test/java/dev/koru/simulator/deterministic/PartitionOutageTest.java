@@ -13,6 +13,7 @@ import dev.koru.count.IncidentKind;
 import dev.koru.count.ModelCounts;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.report.HealthReport;
+import dev.koru.runtime.NodeAddress;
 import dev.koru.runtime.Port;
 import dev.koru.testkit.Simulation;
 import java.io.IOException;
@@ -72,6 +73,34 @@ class PartitionOutageTest {
         simulation.runFor(Duration.ofSeconds(3));
 
         assertThat(countRobotsOn(model)).isZero();
+    }
+
+    @Test
+    void eventsBypassAFrozenGatewayBeforeItsRobotsSuspectIt() {
+        operator.promoteModel();
+        simulation.runFor(Duration.ofMinutes(2));
+        int[] announcedCount = new int[1];
+        readCounts(counts -> subscribeToBursts(counts, announcedCount));
+        List<VirtualRobot> robots = fleet.listRobots().subList(0, 12);
+        String leaderName = client.call(api -> api.cluster().getStatus()).leader();
+        String gatewayName = cluster.listGatewayAddresses().stream()
+                .map(NodeAddress::host)
+                .filter(name -> !name.equals(leaderName))
+                .findFirst()
+                .orElseThrow();
+        simulation
+                .getNetwork()
+                .partition(
+                        robots.stream()
+                                .map(robot -> robot.getMachine().getName())
+                                .toList(),
+                        List.of(gatewayName),
+                        Port.ROBOT);
+
+        robots.forEach(robot -> robot.getRobot().submitReport(new HealthReport(0, true, 0, 0, 1, 0, 0)));
+        simulation.runFor(Duration.ofMillis(150));
+
+        assertThat(announcedCount[0]).isEqualTo(robots.size());
     }
 
     @Test
