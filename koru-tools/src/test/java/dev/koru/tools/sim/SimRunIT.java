@@ -21,34 +21,8 @@ class SimRunIT {
     @Test
     @Timeout(600)
     void rollsBackThroughAFailoverAndEndsItsProcesses() throws Exception {
-        Path scenario =
-                Path.of(SimRunIT.class.getResource("small-failover.yaml").toURI());
-        Path workDirectory = directory.resolve("work");
-        ProcessBuilder builder = KoruLauncher.createProcess(List.of(
-                        "sim",
-                        "run",
-                        scenario.toString(),
-                        "--seed",
-                        "1",
-                        "--workers",
-                        "2",
-                        "--work-directory",
-                        workDirectory.toString(),
-                        "--json"))
-                .redirectOutput(directory.resolve("result.json").toFile())
-                .redirectError(directory.resolve("progress.log").toFile());
-        Process process = builder.start();
-        try {
-            int exitCode = process.waitFor();
-            assertThat(exitCode)
-                    .as(Files.readString(directory.resolve("progress.log"))
-                            + Files.readString(directory.resolve("result.json")))
-                    .isZero();
-        } finally {
-            process.destroy();
-        }
+        JsonNode result = runScenario("small-failover.yaml");
 
-        JsonNode result = Json.MAPPER.readTree(directory.resolve("result.json").toFile());
         assertThat(result.get("outcome").asText()).isEqualTo("rolled_back");
         assertThat(result.get("fault_count").asInt()).isEqualTo(1);
         for (String field : List.of(
@@ -75,7 +49,55 @@ class SimRunIT {
         assertThat(result.at("/disruptions/0/lost_connection_count").asInt()).isPositive();
         assertThat(Files.readString(directory.resolve("progress.log")))
                 .containsSubsequence("robots reverted; onset_to_revert", "Checking the history");
-        assertThat(new LocalCluster(new ClusterDirectory(workDirectory.resolve("cluster"))).listNodes())
+        assertThat(new LocalCluster(new ClusterDirectory(directory.resolve("work/cluster"))).listNodes())
                 .allMatch(node -> node.findProcess().isEmpty());
+    }
+
+    @Test
+    @Timeout(600)
+    void rollsBackWithARegionCutOffASlowDiskAndALimitedUplink() throws Exception {
+        JsonNode result = runScenario("small-regions.yaml");
+
+        assertThat(result.get("outcome").asText()).isEqualTo("rolled_back");
+        assertThat(result.get("fault_count").asInt()).isEqualTo(2);
+        assertThat(result.at("/rollouts/0/phases/gateways").fieldNames())
+                .toIterable()
+                .isNotEmpty()
+                .doesNotContain("node-1");
+        assertThat(result.at("/rollouts/0/phases/order_to_revert_ms/first").asInt())
+                .as("at least the one-way delay from the nearest remaining region")
+                .isGreaterThanOrEqualTo(25);
+        assertThat(result.at("/uplinks/0/stored_once_share").asDouble()).isPositive();
+    }
+
+    /** Returns the result of a run that has passed. */
+    private JsonNode runScenario(String resourceName) throws Exception {
+        Path scenario = Path.of(SimRunIT.class.getResource(resourceName).toURI());
+        Path workDirectory = directory.resolve("work");
+        ProcessBuilder builder = KoruLauncher.createProcess(List.of(
+                        "sim",
+                        "run",
+                        scenario.toString(),
+                        "--seed",
+                        "1",
+                        "--workers",
+                        "2",
+                        "--work-directory",
+                        workDirectory.toString(),
+                        "--json"))
+                .redirectOutput(directory.resolve("result.json").toFile())
+                .redirectError(directory.resolve("progress.log").toFile());
+        Process process = builder.start();
+        try {
+            int exitCode = process.waitFor();
+            assertThat(exitCode)
+                    .as(Files.readString(directory.resolve("progress.log"))
+                            + Files.readString(directory.resolve("result.json")))
+                    .isZero();
+        } finally {
+            process.destroy();
+        }
+
+        return Json.MAPPER.readTree(directory.resolve("result.json").toFile());
     }
 }
