@@ -237,6 +237,7 @@ public final class Agent {
         @Override
         public void onConnected() {
             collector.getActivationCounter().onConnected();
+            sender.onQueueingDelay(link.getQueueingDelayMillis());
             sender.onConnected();
         }
 
@@ -254,6 +255,9 @@ public final class Agent {
                 if (eventLoop.getTimeMillis() >= statusRefreshMillis) {
                     statusRefreshMillis = eventLoop.getTimeMillis() + STATUS_PERIOD_MILLIS;
                     supervisor.refreshStatus();
+                }
+                if (acknowledgement.getPing() != 0) {
+                    sender.onQueueingDelay(link.getQueueingDelayMillis());
                 }
                 sender.onAcknowledgement(acknowledgement);
                 if (current) {

@@ -46,6 +46,7 @@ public final class FakeCluster {
     public Duration grantDelay = Duration.ZERO;
     public Duration helloDelay = Duration.ZERO;
     public boolean granting = true;
+    public boolean answersPings = true;
     public boolean acknowledging = true;
     public int summaryPeriodMillis;
     public int grantCount;

@@ -96,7 +96,7 @@ public final class FakeGateway {
 
     private Acknowledgement acknowledgeFrame(ReportFrame frame) {
         Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder()
-                .setPing(frame.getPing())
+                .setPing(cluster.answersPings ? frame.getPing() : 0)
                 .setDegraded(degraded)
                 .setSummaryPeriodMillis(cluster.summaryPeriodMillis);
         if (degraded) {

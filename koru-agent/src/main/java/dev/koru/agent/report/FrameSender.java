@@ -22,7 +22,8 @@ import java.util.stream.IntStream;
 
 /**
  * Sends summaries, blocks and the status in frames, at half of the rates that {@link RobotLimits} allows. It keeps the
- * newest 128 unacknowledged summaries until they expire. Their raw reports stay in the spool.
+ * newest 128 unacknowledged summaries until they expire. Their raw reports stay in the spool, and only
+ * those wait for a {@link BlockPacer}.
  * Confined to the agent's event loop.
  */
 public final class FrameSender {
@@ -75,6 +76,7 @@ public final class FrameSender {
     private final long startMillis;
     private final TokenBucket frameLimiter;
     private final TokenBucket summaryLimiter;
+    private final BlockPacer pacer;
     private final DeadlineTimer flushTimer;
     private final List<QueuedSummary> summaries = new ArrayList<>(2);
     private Consumer<List<Summary>> failureListener = signals -> {};
@@ -84,6 +86,7 @@ public final class FrameSender {
     private long statusSequence;
     private boolean statusSent;
     private boolean connected;
+    private boolean pingAnswered;
     private boolean frameRequired;
     private long acknowledgementDueMillis = Long.MIN_VALUE;
     private FrameEncoder encoder = new FrameEncoder(0);
@@ -105,6 +108,7 @@ public final class FrameSender {
                 RobotLimits.MAX_SUMMARIES_PER_SECOND / 2.0,
                 RobotLimits.MAX_UNACKNOWLEDGED_SUMMARIES / 2.0,
                 startMillis);
+        pacer = new BlockPacer(random, startMillis);
         flushTimer = new DeadlineTimer(eventLoop, this::flush);
     }
 
@@ -127,6 +131,7 @@ public final class FrameSender {
         int retainedCount = Math.min(sentSummaryCount, MAX_RETAINED_SUMMARIES);
         sentSummaryCount = 0;
         statusSent = false;
+        pingAnswered = false;
         long nowMillis = eventLoop.getTimeMillis();
         encoder = new FrameEncoder(nowMillis);
         summaries
@@ -137,6 +142,10 @@ public final class FrameSender {
         // Only an outage delays the backlog, or an unstable connection would postpone it repeatedly.
         if (lastContactMillis < nowMillis - RobotLimits.LATE_AGE_MILLIS) {
             spool.delayBacklog(nowMillis, random);
+            pacer.restartAfterOutage(nowMillis);
+            if (lastContactMillis != Long.MIN_VALUE) {
+                pacer.assumeCongestion(nowMillis);
+            }
         }
         lastContactMillis = nowMillis;
         flush();
@@ -147,7 +156,16 @@ public final class FrameSender {
         flushTimer.cancel();
     }
 
+    /** Precedes {@link #onConnected}, and {@link #onAcknowledgement} for the answer to a ping. */
+    public void onQueueingDelay(long delayMillis) {
+        pingAnswered = true;
+        pacer.recordQueueingDelay(delayMillis, eventLoop.getTimeMillis());
+    }
+
     public void onAcknowledgement(Acknowledgement acknowledgement) {
+        if (!pingAnswered) {
+            pacer.disablePacing();
+        }
         while (!summaries.isEmpty()
                 && summaries.get(0).summary().getSequence() <= acknowledgement.getSummarySequence()) {
             removeSummary(0);
@@ -210,8 +228,12 @@ public final class FrameSender {
         frameRequired = true;
     }
 
+    boolean isUplinkSaturated() {
+        return pacer.isSaturated();
+    }
+
     int getSummaryPeriodMillis() {
-        return summaryPeriodMillis;
+        return pacer.isSaturated() ? RobotLimits.MAX_SUMMARY_PERIOD_MILLIS : summaryPeriodMillis;
     }
 
     void assignFirstSite(SpoolBlock.Site site) {
@@ -243,7 +265,7 @@ public final class FrameSender {
             flushTimer.setDelay(RATE_LIMIT_RETRY_MILLIS);
             return;
         }
-        ReportFrame.Builder frame = ReportFrame.newBuilder().addAllBlocks(spool.takeBlocks(nowMillis));
+        ReportFrame.Builder frame = ReportFrame.newBuilder().addAllBlocks(spool.takeBlocks(nowMillis, pacer));
         int summaryBytes = 0;
         while (sentSummaryCount < summaries.size()
                 && summaryBytes < MAX_SUMMARY_BYTES_PER_FRAME
@@ -256,8 +278,11 @@ public final class FrameSender {
         if (frame.getSummariesCount() + frame.getBlocksCount() > 0
                 || frameRequired
                 || nowMillis >= getHeartbeatTimeMillis()) {
-            if (frameRequired || nowMillis >= acknowledgementDueMillis) {
+            if (frameRequired
+                    || nowMillis >= acknowledgementDueMillis
+                    || (pacer.needsSample() && frame.getSummariesCount() > 0)) {
                 frame.setAcknowledgementRequested(true);
+                pacer.recordPing(nowMillis);
                 acknowledgementDueMillis = nowMillis + ACKNOWLEDGEMENT_PERIOD_MILLIS;
             }
             frameRequired = false;
@@ -275,7 +300,7 @@ public final class FrameSender {
     }
 
     private long getHeartbeatTimeMillis() {
-        return toSendTime(lastNonce) + summaryPeriodMillis + HEARTBEAT_MARGIN_MILLIS;
+        return toSendTime(lastNonce) + getSummaryPeriodMillis() + HEARTBEAT_MARGIN_MILLIS;
     }
 
     private long toSendTime(long leaseNonce) {

@@ -109,6 +109,12 @@ public final class ReportCollector {
             closeTimer.setDelay(sender.getSummaryPeriodMillis());
         }
         nextReportUrgent = false;
+        // A saturated uplink lengthens the summary period, which must not delay the write to the spool.
+        if (sender.isUplinkSaturated()
+                && unsentIntervalMillis <= RobotLimits.SUMMARY_PERIOD_MILLIS
+                && unsentIntervalMillis + report.intervalMillis() > RobotLimits.SUMMARY_PERIOD_MILLIS) {
+            sealBlock();
+        }
     }
 
     /** Spools adjacent reports, the last of which ends now, without summaries. */

@@ -123,8 +123,8 @@ public final class ReportSpool {
         }
     }
 
-    /** Marks as sent, and returns, the blocks that fit the bulk window and one frame. */
-    List<ReportBlock> takeBlocks(long nowMillis) {
+    /** Marks as sent, and returns, the blocks that fit the bulk window and one frame, while {@code pacer} admits them. */
+    List<ReportBlock> takeBlocks(long nowMillis, BlockPacer pacer) {
         List<ReportBlock> blocks = new ArrayList<>(1);
         int frameBytes = 0;
         ByteString names = ByteString.EMPTY;
@@ -138,12 +138,17 @@ public final class ReportSpool {
             if (delayed || usedWindowBytes + cost > (current ? RobotLimits.BULK_WINDOW_BYTES : BACKLOG_WINDOW_BYTES)) {
                 break;
             }
+            // FrameEncoder omits names that equal the previous ones.
+            int unnamedBytes =
+                    block.getSerializedSize() - block.getMetricNames().size();
+            if (!pacer.tryAdmitBlock(unnamedBytes, block.getAgeMillis() > RobotLimits.LATE_AGE_MILLIS, nowMillis)) {
+                break;
+            }
             unsentBytes -= unsentBlocks.isEmpty() ? 0 : queue.getLast().getSizeBytes();
             usedWindowBytes += cost;
             sentBlocks.add(new SentBlock(queue.removeLast(), cost));
             blocks.add(block);
-            // FrameEncoder omits names that equal the previous ones.
-            frameBytes += block.getSerializedSize() - (block.getMetricNames().equals(names) ? names.size() : 0);
+            frameBytes += block.getMetricNames().equals(names) ? unnamedBytes : block.getSerializedSize();
             names = block.getMetricNames();
             frameFull = frameBytes >= MAX_BLOCK_BYTES_PER_FRAME;
         }

@@ -1,0 +1,31 @@
+# Pacing raw reports on a shared uplink
+
+**Problem.** At `9eedafde`, a site whose uplink carried 80% of its load took 51 to 60 s to revert and violated P4. Each robot may have 16 KiB
+unacknowledged, which for 1,000 robots is 26 s of a 5 Mbit/s link. The router dropped packets, connections timed out, and everything was resent behind a new handshake.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A second connection for raw reports | No. It shares the router's queue, and gateways are short of sockets |
+| A delay-based window, as in LEDBAT | No. One packet for each of 1,000 robots is six times a 256 kB queue |
+| A token bucket whose rate follows the delay | No. A backlog block has 4 KiB, so a site's robots would save up and send at the same time |
+| A budget with each ping's answer, with stochastic rounding (chosen) | The sample is one round trip old instead of 2 s, and the block replaces TCP's empty acknowledgement |
+
+The constants come from a coordinate search in a queue model with 20 to 1,000 robots, round trips of 80 to 300 ms, queues of 50 ms to 5 s, replays, random loss and
+a stall of 1.5 s. `BlockPacerTest` keeps its unbounded-queue cases.
+
+## What failed
+
+| Version | Result |
+|---|---|
+| Tripling in slow start, until one delay above 100 ms | Queues of 2 s and a link 70% used in a replay |
+| A tenth of the rate after any delay above 500 ms | Best with a queue of 50 ms. On real TCP the first seconds of the limit then hit every robot, and the link stayed 60% used. Only a repeated loss now has that effect |
+| Pacing timely reports always | 100 ms of jitter held a robot with 9,000 reports a second to a fiftieth. They are now paced only after a delay above the target |
+| A 2 s summary period without more | Reports also reached the spool a second later, which `AgentFaultTest` found |
+| Pacing alone, after a 12 s outage | 5 dials per lost connection, and most robots stale for 20 s. Standbys that were promoted without a network held 6 s of frames each, and three handshakes per robot overlapped. Without those two: 2.3 dials |
+
+## Limits
+
+With a router queue of only 50 ms, loss is the only signal. In the model a replay then has a summary delay of 7 s at the 99th percentile, with the link 94% used.
+The round trip includes the downlink, so a download that fills that queue also holds raw reports, down to 16 bytes a second.
