@@ -23,6 +23,9 @@ client's gap, and declares the unsaved sequence numbers as a gap of the dead boo
 | The ledger in the agent's directory | The event loop would wait for a hung disk |
 | Telling the client each sequence number | The socket is written by another thread and can be full, so a frame can overtake the notice |
 
+With a real cluster, a Python client and 12 kills within 4 ms of a report that closes a summary, one run each: `9eedafde` counted 704 of 659 reports, and the ledger 664 of 664.
+Kills at random times rarely hit that window, and both were exact then.
+
 **Cost.** One write to shared memory for each report, and a file there until the next reboot.
 
 **Failed attempt.** The cluster ignores a gap whose reports it has, so a prototype client declared its gap in the dead agent's boot, after the last confirmed sequence number.

@@ -146,13 +146,13 @@ test("the cohorts follow saved changes that are no decisions", async () => {
   // A probe's periods take minutes and need evidence, so their responses are edited. Like each period, a token adds a log entry.
   const { digest } = (await cluster.runCommand("model", "list")).items.find(({ name }) => name === "v1");
   await editResponses("/cohorts", ({ items }) => ({
-    items: items.map((cohort) => ({ ...cohort, desired_model: digest })),
+    items: items.map((cohort) => ({ ...cohort, desired_model: digest, old_arm_rollout: "probed" })),
   }));
   await editResponses("/rollouts", ({ items }) => ({
     items: items.map((status) => ({ ...status, old_arm_cohort_count: 300 })),
   }));
   await cluster.createToken("viewer");
-  await row.filter({ hasText: /promotedv1$/ }).waitFor();
+  await row.filter({ hasText: /on the old model for a probe or swapv1$/ }).waitFor();
   await page.locator("#figures div", { hasText: "Cohorts on the old model" }).getByText("300").waitFor();
   await page.getByText(/^Promoted on \d+ robots; 0 last reported the model\./).waitFor();
 });
