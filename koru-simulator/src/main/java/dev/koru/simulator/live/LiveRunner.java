@@ -170,7 +170,9 @@ public final class LiveRunner implements Closeable {
                                 Objects.toString(result.onsetToRevertMs(), "-"),
                                 Objects.toString(result.evidenceToRevertMs(), "-"),
                                 Objects.toString(result.savedToRevertMs(), "-")));
-        PhaseTable.formatLines(result).forEach(clock::printProgress);
+        if (options.printsPhases()) {
+            PhaseTable.formatLines(result).forEach(clock::printProgress);
+        }
     }
 
     private long connectRobots(RunContext context) throws InterruptedException {

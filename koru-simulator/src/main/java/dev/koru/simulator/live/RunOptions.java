@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param workerCount the number of robot processes, or null to derive it from the fleet size
  * @param listenAddress where workers that were started elsewhere connect, or null to start local workers
  * @param keepRunning whether the robots go on reporting after the last rollout, which skips the check of report totals
+ * @param printsPhases whether the text output has the table of each rollback's phases
  */
 public record RunOptions(
         String scenarioYaml,
@@ -21,4 +22,5 @@ public record RunOptions(
         @Nullable Path workDirectory,
         @Nullable Integer workerCount,
         @Nullable NodeAddress listenAddress,
-        boolean keepRunning) {}
+        boolean keepRunning,
+        boolean printsPhases) {}

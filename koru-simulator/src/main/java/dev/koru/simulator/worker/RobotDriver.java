@@ -51,7 +51,7 @@ final class RobotDriver implements RobotHost {
     private boolean spoolComplete = true;
     private int outageCount;
     private long runningModelId;
-    /** The time of the last acknowledgement, or that at which the link was last known to be down. */
+    /** The time of the last acknowledgement, or the last one at which the link was down or no report was due yet. */
     private long acknowledgedMillis;
 
     RobotDriver(int robotIndex, RobotShard shard, SiteSimulation site, RobotFactory factory) {
@@ -83,6 +83,9 @@ final class RobotDriver implements RobotHost {
      * second after it has connected, so that the fleet's reports are spread evenly.
      */
     void prepareReports(long timeMillis, boolean startOfSecond) {
+        if (!reporting) {
+            acknowledgedMillis = machine.sharedLoop().getTimeMillis();
+        }
         if (startOfSecond || awaitingConnection) {
             refreshCounts();
             tracer.checkSilence(timeMillis);

@@ -40,10 +40,11 @@ public final class DemoCommand implements Callable<Integer> {
             scenarioYaml = new String(input.readAllBytes(), StandardCharsets.UTF_8);
         }
         output.printProgress(ScenarioLoader.parse(scenarioYaml).description());
-        try (LiveRunner runner = new LiveRunner(
-                new RunOptions(scenarioYaml, seed, null, null, null, null, keepRunning), output::printProgress)) {
+        RunOptions options =
+                new RunOptions(scenarioYaml, seed, null, null, null, null, keepRunning, /* printsPhases= */ false);
+        try (LiveRunner runner = new LiveRunner(options, output::printProgress)) {
             LiveRunner.Report report = runner.runScenario();
-            output.printResult(report.result(), result -> ReportFormatter.formatReport(report));
+            output.printResult(report.result(), result -> ReportFormatter.formatReport(report, options.printsPhases()));
             if (keepRunning) {
                 printAccess(report.clusterDirectory().root());
                 new CountDownLatch(1).await();

@@ -15,11 +15,16 @@ final class ReportFormatter {
 
     private ReportFormatter() {}
 
-    static String formatReport(LiveRunner.Report report) {
+    static String formatReport(LiveRunner.Report report, boolean withPhases) {
         ReportFormatter formatter = new ReportFormatter();
         formatter.lines.add("\nTimeline");
         formatter.lines.addAll(report.timeline());
-        report.result().rollouts().forEach(formatter::addRollout);
+        for (RolloutResult rollout : report.result().rollouts()) {
+            formatter.addRollout(rollout);
+            if (withPhases) {
+                formatter.lines.addAll(PhaseTable.formatLines(rollout));
+            }
+        }
         formatter.addRun(report.result());
         return String.join("\n", formatter.lines);
     }
@@ -35,7 +40,6 @@ final class ReportFormatter {
         addCount("Robots reverted", rollout.revertedRobotCount());
         addCount("Robots unreachable at the rollback", rollout.unreachableRobotCount());
         addCount("Robots that got a deposed leader's grant", rollout.staleGrantRobotCount());
-        lines.addAll(PhaseTable.formatLines(rollout));
     }
 
     private void addRun(RunResult result) {

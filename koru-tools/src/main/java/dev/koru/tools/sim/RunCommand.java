@@ -78,10 +78,11 @@ final class RunCommand implements Callable<Integer> {
                 workDirectory,
                 workerCount,
                 listenAddress,
-                false);
+                /* keepRunning= */ false,
+                /* printsPhases= */ true);
         try (LiveRunner runner = new LiveRunner(options, output::printProgress)) {
             LiveRunner.Report report = runner.runScenario();
-            output.printResult(report.result(), result -> ReportFormatter.formatReport(report));
+            output.printResult(report.result(), result -> ReportFormatter.formatReport(report, options.printsPhases()));
             return report.result().passed() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
         }
     }
