@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
+import hashlib
 import os
 import threading
 import time
 from pathlib import Path
 
-from harness import GOOD_MODEL, KORU, RobotFixture, compute_digest, list_base_ports, run_koru, start_cluster
+from harness import GOOD_MODEL, KORU, RobotFixture, list_base_ports, run_koru, start_cluster
 
 RELAY_BASE_PORT = 7600
 SITE_ROBOT_COUNT = int(os.environ.get("KORU_SITE_ROBOT_COUNT", 135))
@@ -61,6 +62,12 @@ def get_cpu_seconds(process_id: int) -> float:
     return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
 
 
+def register_model(name: str, content: bytes) -> str:
+    Path("model").write_bytes(content)
+    run_koru(f"model register model --name {name}")
+    return hashlib.sha256(content).hexdigest()
+
+
 class DownloadBenchmark(RobotFixture):
     def test_site_cache(self) -> None:
         Link.bytes_per_second, Link.round_trip_seconds = 100e6 / 8, 0.1
@@ -73,10 +80,8 @@ class DownloadBenchmark(RobotFixture):
         for directory in directories:
             self.start_process(directory / "log", KORU, "agent", "--directory", directory)
         self.wait_until(lambda: run_koru("robot list").count("no_control_process") == len(directories))
-        content = os.urandom(100_000_000).hex()
-        digest = compute_digest(content)
-        Path("model").write_text(content)
-        run_koru("model register model --name large")
+        content = os.urandom(200_000_000)
+        digest = register_model("large", content)
         downlink.byte_count, start_time, start_cpu_seconds = 0, time.monotonic(), get_cpu_seconds(cache.pid)
 
         self.start_model_rollout("large")
@@ -98,7 +103,7 @@ class DownloadBenchmark(RobotFixture):
         for bits_per_second, round_trip_millis, size_bytes in [(100e6, 200, 200_000_000), (64e3, 200, 400_000)] * 3:
             Link.bytes_per_second, Link.round_trip_seconds = bits_per_second / 8, round_trip_millis / 1000
             downlink.max_queue_seconds = 0
-            seconds = self.time_download(os.urandom(size_bytes // 2).hex())
+            seconds = self.time_download(os.urandom(size_bytes))
             print(
                 f"{size_bytes} bytes at {bits_per_second:.0f} bit/s and {round_trip_millis} ms: {seconds:.1f} s,",
                 f"{8 * size_bytes / seconds / bits_per_second:.0%} of the link,",
@@ -106,15 +111,17 @@ class DownloadBenchmark(RobotFixture):
                 flush=True,
             )
 
-    def time_download(self, content: str) -> float:
+    def time_download(self, content: bytes) -> float:
         """Return the time from before the connection to the last stored byte."""
         self.setUp()
         self.enroll_robot()
         (self.directory / "agent.yaml").write_text(CONFIG)
-        self.start_rollout(content)
+        name = f"model-{self.robot_id}"
+        digest = register_model(name, content)
+        self.start_model_rollout(name)
         self.start_agent()
         self.start_picker()
-        model_file = self.directory / "models" / compute_digest(content)
+        model_file = self.directory / "models" / digest
         partial_file = Path(f"{model_file}.download")
         self.wait_until(partial_file.exists)
         start_time = time.monotonic()

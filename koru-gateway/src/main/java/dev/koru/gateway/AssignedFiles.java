@@ -118,7 +118,7 @@ final class AssignedFiles {
 
         private void downloadListing() {
             step = downloader.startDownload(
-                    new FileRequest(manifest.getDigest(), manifest.getListingSizeBytes(), "listings"),
+                    new FileRequest(manifest.getDigest(), manifest.getListingSizeBytes(), "listings", ""),
                     this::readListing);
         }
 

@@ -114,6 +114,11 @@ final class ModelCache implements ModelServer.Policy {
     }
 
     @Override
+    public boolean fetchesBases() {
+        return true;
+    }
+
+    @Override
     public void onMiss(ModelChunkRequest request) {
         // A rollback can remove the model between the authorization and the failed read.
         files.findFile(request.getDigest())

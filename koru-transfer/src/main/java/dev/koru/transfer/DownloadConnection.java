@@ -1,5 +1,7 @@
 package dev.koru.transfer;
 
+import com.google.protobuf.ByteString;
+import dev.koru.protocol.wire.FileEncoding;
 import dev.koru.protocol.wire.ModelChunk;
 import dev.koru.protocol.wire.ModelChunkRequest;
 import dev.koru.runtime.BlockingCall;
@@ -30,6 +32,9 @@ final class DownloadConnection implements ConnectionListener<ModelChunk> {
 
     /** The first chunk of a file of unknown size is discarded if the file has to wait for space. */
     private static final int FIRST_CHUNK_BYTES = 2048;
+
+    /** How a transfer requests its file. {@code baseDigest} is empty or stored. */
+    record Start(long offset, FileEncoding encoding, String baseDigest) {}
 
     private record Request(Transfer transfer, long offset, int byteCount, long sendTimeMillis) {}
 
@@ -81,9 +86,9 @@ final class DownloadConnection implements ConnectionListener<ModelChunk> {
         connection = context.network().connect(context.service(), server, context.eventLoop(), this);
     }
 
-    /** Requests {@code file} from {@code offset}, and reports to it until the result is closed. */
-    Transfer addTransfer(FileDownload file, long offset) {
-        Transfer transfer = new Transfer(file, offset);
+    /** Requests {@code file} from {@code start}, and reports to it until the result is closed. */
+    Transfer addTransfer(FileDownload file, Start start) {
+        Transfer transfer = new Transfer(file, start);
         transfers.put(file, transfer);
         scheduler.addFile(file);
         idleTimer.cancel();
@@ -169,6 +174,10 @@ final class DownloadConnection implements ConnectionListener<ModelChunk> {
         onClosed.run();
     }
 
+    private static int countFileBytes(Request request, ModelChunk chunk) {
+        return ModelStore.getChunkSize(chunk.getSizeBytes(), request.offset(), request.byteCount());
+    }
+
     private long getTimeMillis() {
         return context.eventLoop().getTimeMillis();
     }
@@ -177,6 +186,7 @@ final class DownloadConnection implements ConnectionListener<ModelChunk> {
     final class Transfer {
         private final FileDownload file;
         private final String digest;
+        private final Start start;
         private final long startMillis = getTimeMillis();
         private long sizeBytes;
         private long requestedOffset;
@@ -190,12 +200,13 @@ final class DownloadConnection implements ConnectionListener<ModelChunk> {
         /** Confined to the worker. The chunks after a failed write are useless. */
         private boolean writeFailed;
 
-        private Transfer(FileDownload file, long offset) {
+        private Transfer(FileDownload file, Start start) {
+            this.start = start;
             this.file = file;
             digest = file.getRequest().digest();
             sizeBytes = file.getRequest().maxSizeBytes();
-            requestedOffset = offset;
-            receivedOffset = offset;
+            requestedOffset = start.offset();
+            receivedOffset = start.offset();
         }
 
         NodeAddress getServer() {
@@ -228,6 +239,8 @@ final class DownloadConnection implements ConnectionListener<ModelChunk> {
                     .setDigest(digest)
                     .setOffset(requestedOffset)
                     .setMaxBytes(byteCount)
+                    .setEncoding(start.encoding())
+                    .setBaseDigest(start.baseDigest())
                     .setBackground(file.isBackground())
                     .build());
             if (unansweredRequests.isEmpty()) {
@@ -258,8 +271,9 @@ final class DownloadConnection implements ConnectionListener<ModelChunk> {
                             chunk.getSizeBytes(), file.getRequest().maxSizeBytes())
                     > 0) {
                 file.rejectContent("the file is larger than its manifest states");
-            } else if (chunk.getData().size()
-                    != ModelStore.getChunkSize(chunk.getSizeBytes(), request.offset(), request.byteCount())) {
+            } else if (chunk.getEncoding() == FileEncoding.FILE_ENCODING_IDENTITY
+                    ? chunk.getData().size() != countFileBytes(request, chunk)
+                    : chunk.getEncoding() != start.encoding() || chunk.getData().size() > request.byteCount()) {
                 file.tryNextServer("the server sent a chunk of the wrong size");
             } else {
                 acceptChunk(request, chunk);
@@ -270,7 +284,7 @@ final class DownloadConnection implements ConnectionListener<ModelChunk> {
 
         private void acceptChunk(Request request, ModelChunk chunk) {
             sizeBytes = chunk.getSizeBytes();
-            receivedOffset += chunk.getData().size();
+            receivedOffset += countFileBytes(request, chunk);
             hasLastChunk = receivedOffset >= sizeBytes;
             if (requestedOffset >= sizeBytes) {
                 scheduler.removeFile(file);
@@ -279,7 +293,7 @@ final class DownloadConnection implements ConnectionListener<ModelChunk> {
             BlockingCall.submit(
                     context.worker(),
                     context.eventLoop(),
-                    () -> writeChunk(chunk),
+                    () -> writeChunk(request, chunk),
                     result -> {
                         onChunkWritten(result, endOffset);
                         finishRequest(request);
@@ -292,7 +306,7 @@ final class DownloadConnection implements ConnectionListener<ModelChunk> {
                     });
         }
 
-        private WriteResult writeChunk(ModelChunk chunk) throws IOException {
+        private WriteResult writeChunk(Request request, ModelChunk chunk) throws IOException {
             if (writeFailed) {
                 return WriteResult.SKIPPED;
             }
@@ -301,7 +315,19 @@ final class DownloadConnection implements ConnectionListener<ModelChunk> {
             if (!allocated) {
                 return WriteResult.NO_SPACE_YET;
             }
-            writeFailed = !context.store().writeChunk(digest, chunk.getSizeBytes(), chunk.getOffset(), chunk.getData());
+            ByteString data;
+            try {
+                data = ChunkEncoder.decodeChunk(
+                        context.store(), chunk, start.baseDigest(), countFileBytes(request, chunk));
+            } catch (IOException e) {
+                context.eventLoop().execute(() -> {
+                    if (open) {
+                        file.onDecodingFailure(start.baseDigest(), String.valueOf(e.getMessage()));
+                    }
+                });
+                return WriteResult.SKIPPED;
+            }
+            writeFailed = !context.store().writeChunk(digest, chunk.getSizeBytes(), chunk.getOffset(), data);
             return writeFailed ? WriteResult.GAP : WriteResult.WRITTEN;
         }
 

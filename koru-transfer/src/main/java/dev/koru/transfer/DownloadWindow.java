@@ -8,7 +8,7 @@ package dev.koru.transfer;
 final class DownloadWindow {
     private static final int MIN_CHUNK_BYTES = 2048;
     private static final int MIN_LIMIT_BYTES = 16;
-    private static final int MAX_LIMIT_BYTES = 16 * ModelStore.CHUNK_BYTES;
+    private static final int MAX_LIMIT_BYTES = 32 * ModelStore.CHUNK_BYTES;
     private static final int CHUNKS_PER_WINDOW = 8;
     private static final long MAX_PAUSE_MILLIS = 4000;
     private static final long TARGET_QUEUE_MILLIS = 100;

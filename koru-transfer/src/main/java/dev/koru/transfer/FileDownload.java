@@ -1,14 +1,18 @@
 package dev.koru.transfer;
 
+import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.wire.FileEncoding;
 import dev.koru.runtime.BlockingCall;
 import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.NodeAddress;
+import dev.koru.runtime.PeerKind;
+import dev.koru.transfer.codec.BlockCodec;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +39,7 @@ final class FileDownload {
     private DownloadConnection.@Nullable Transfer transfer;
     private long backoffMillis = MIN_BACKOFF_MILLIS;
     private long rejectionBackoffMillis = MIN_REJECTION_BACKOFF_MILLIS;
+    private String baseDigest;
     private int serverIndex;
     private boolean finished;
 
@@ -48,6 +53,7 @@ final class FileDownload {
         this.connections = connections;
         stalledServers = connections.listStalledServers();
         this.request = request;
+        baseDigest = request.baseDigest();
         this.sequence = sequence;
         this.onFinished = onFinished;
         resumeTimer = new DeadlineTimer(context.eventLoop(), this::resume);
@@ -78,15 +84,28 @@ final class FileDownload {
     /** The worker runs tasks in order, so the offset includes every chunk of an earlier transfer. */
     void resume() {
         closeTransfer();
-        ModelStore store = context.store();
+        String preferredBase = baseDigest;
         BlockingCall.submit(
                 context.worker(),
                 context.eventLoop(),
-                () -> store.verifyModel(request.digest())
-                        ? OptionalLong.empty()
-                        : OptionalLong.of(store.getDownloadSize(request.digest())),
-                offset -> offset.ifPresentOrElse(this::startTransfer, this::onStored),
+                () -> findStart(preferredBase),
+                start -> start.ifPresentOrElse(this::startTransfer, this::onStored),
                 this::onStoreFailure);
+    }
+
+    /** A chunk could not be decoded. With a base, the fault is more likely there than on the server. */
+    void onDecodingFailure(String usedBaseDigest, String cause) {
+        if (usedBaseDigest.isEmpty()) {
+            rejectContent(cause);
+        } else {
+            LOG.warn(
+                    "The base {} of file {} is missing or damaged, so the rest is downloaded without a delta: {}",
+                    usedBaseDigest,
+                    request.digest(),
+                    cause);
+            baseDigest = "";
+            resume();
+        }
     }
 
     void onStored() {
@@ -182,7 +201,23 @@ final class FileDownload {
         notifyListeners(listener -> listener.onAttemptFailed(description));
     }
 
-    private void startTransfer(long offset) {
+    /** Returns empty if the file is stored. Only a robot's link is slow enough for compression to pay. It blocks. */
+    private Optional<DownloadConnection.Start> findStart(String preferredBase) throws IOException {
+        ModelStore store = context.store();
+        if (store.verifyModel(request.digest())) {
+            return Optional.empty();
+        }
+        boolean decodes = context.service().port().getClientKind() == PeerKind.ROBOT
+                && request.maxSizeBytes() >= BlockCodec.MIN_BLOCK_BYTES
+                && BlockCodec.isAvailable();
+        boolean hasBase = decodes && ModelDigests.isValid(preferredBase) && store.contains(preferredBase);
+        return Optional.of(new DownloadConnection.Start(
+                store.getDownloadSize(request.digest()),
+                decodes ? FileEncoding.FILE_ENCODING_BLOCKS : FileEncoding.FILE_ENCODING_IDENTITY,
+                hasBase ? preferredBase : ""));
+    }
+
+    private void startTransfer(DownloadConnection.Start start) {
         if (finished) {
             return;
         }
@@ -192,7 +227,7 @@ final class FileDownload {
         } else {
             transfer = connections
                     .getConnection(servers.get(Math.floorMod(serverIndex, servers.size())))
-                    .addTransfer(this, offset);
+                    .addTransfer(this, start);
         }
     }
 

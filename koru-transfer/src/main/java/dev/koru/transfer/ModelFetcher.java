@@ -74,7 +74,8 @@ public final class ModelFetcher {
         void start() {
             plan = new Plan(new FileList(), 0, 0, 0);
             if (Releases.hasListingFile(model)) {
-                new FileListener(new FileRequest(model.getDigest(), model.getListingSizeBytes(), group), true).start();
+                new FileListener(new FileRequest(model.getDigest(), model.getListingSizeBytes(), group, ""), true)
+                        .start();
             } else {
                 planFiles();
             }
@@ -136,7 +137,11 @@ public final class ModelFetcher {
             FileList files = plan.files();
             for (; startedCount < files.getFileCount() && activeFiles.size() < MAX_CONCURRENT_FILES; startedCount++) {
                 new FileListener(
-                                new FileRequest(files.getDigest(startedCount), files.getSizeBytes(startedCount), group),
+                                new FileRequest(
+                                        files.getDigest(startedCount),
+                                        files.getSizeBytes(startedCount),
+                                        group,
+                                        files.getBaseDigest(startedCount)),
                                 false)
                         .start();
             }

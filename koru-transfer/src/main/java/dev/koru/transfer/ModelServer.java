@@ -16,6 +16,7 @@ import dev.koru.runtime.Service;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -91,6 +93,11 @@ public final class ModelServer {
          */
         default void onMiss(ModelChunkRequest request) {}
 
+        /** Returns true if the absent base of a delta is a miss too, for which the request waits. */
+        default boolean fetchesBases() {
+            return false;
+        }
+
         /** Returns empty to send the clients of an absent file to another server. */
         default Optional<PendingFile> findPendingFile(String digest) {
             return Optional.empty();
@@ -110,12 +117,15 @@ public final class ModelServer {
      */
     public record PendingFile(OptionalLong sizeBytes, boolean arriving) {}
 
+    private record Lookup(OptionalLong sizeBytes, boolean lacksBase) {}
+
     private record QueuedRequest(ModelChunkRequest request, long arrivalMillis) {}
 
     private final ModelStore store;
     private final EventLoop eventLoop;
     private final Executor worker;
     private final Policy policy;
+    private final boolean fetchesBases;
     private final Queue<Session> waitingSessions = new ArrayDeque<>();
     private final Map<String, Queue<Session>> sessionsByPeer = new HashMap<>();
     private int activeRequestCount;
@@ -126,6 +136,7 @@ public final class ModelServer {
         this.eventLoop = eventLoop;
         this.worker = worker;
         this.policy = policy;
+        fetchesBases = policy.fetchesBases();
     }
 
     /** Starts serving one of {@link ModelServices}. Any thread may call it. */
@@ -158,6 +169,14 @@ public final class ModelServer {
         return session;
     }
 
+    /** Returns a request for the base of {@code request}, if the policy would fetch that. */
+    private Optional<ModelChunkRequest> findBaseRequest(ModelChunkRequest request) {
+        return Optional.of(request.getBaseDigest())
+                .filter(digest -> fetchesBases && ModelDigests.isValid(digest))
+                .map(digest ->
+                        request.toBuilder().setDigest(digest).clearBaseDigest().build());
+    }
+
     private void finishActiveRequest() {
         activeRequestCount--;
         serveWaitingSessions();
@@ -178,6 +197,8 @@ public final class ModelServer {
         private final Queue<QueuedRequest> queuedRequests = new ArrayDeque<>();
         private long arrivalMillis;
         private long authorizationExpiryMillis = Long.MIN_VALUE;
+        private double encodedShare = 1;
+        private long unchargedBytes;
         private boolean answering;
         private boolean sending;
 
@@ -263,93 +284,120 @@ public final class ModelServer {
 
         void serveRequest() {
             ModelChunkRequest current = request;
-            BlockingCall<OptionalLong> lookup = () -> {
+            BlockingCall<Lookup> lookup = () -> {
                 OptionalLong sizeBytes = store.findSize(current.getDigest());
                 if (sizeBytes.isPresent() && current.getOffset() >= sizeBytes.getAsLong()) {
                     // The client counts this answer as a durable copy.
                     store.syncNames();
                 }
-                return sizeBytes;
+                return new Lookup(
+                        sizeBytes, findBaseRequest(current).isPresent() && !store.contains(current.getBaseDigest()));
             };
-            BlockingCall.submit(
-                    worker,
-                    eventLoop,
-                    lookup,
-                    sizeBytes -> sizeBytes.ifPresentOrElse(this::serveStoredChunk, this::serveMiss),
-                    this::onReadFailure);
+            BlockingCall.submit(worker, eventLoop, lookup, this::serveLookup, this::onReadFailure);
         }
 
-        private void serveStoredChunk(long sizeBytes) {
-            ModelChunkRequest current = request;
-            int maxBytes = current.getMaxBytes() == 0 ? ModelStore.CHUNK_BYTES : current.getMaxBytes();
-            if (policy.tryAcquireBandwidth(
-                    connection.getPeerName(), ModelStore.getChunkSize(sizeBytes, current.getOffset(), maxBytes))) {
-                BlockingCall.submit(
-                        worker,
-                        eventLoop,
-                        () -> store.readChunk(current.getDigest(), current.getOffset(), maxBytes),
-                        data -> sendChunk(sizeBytes, data),
-                        this::onReadFailure);
-            } else if (current.getMaxBytes() == 0) {
-                sendResponse(createResponse().setRetryAfterMillis(RETRY_MILLIS));
-            } else {
-                postponeRequest(THROTTLE_MILLIS);
-            }
-        }
-
-        /** Reports the absent files of the later requests too, so that a cache fetches them within the same round trip. */
-        private void serveMiss() {
-            ModelChunkRequest current = request;
-            policy.onMiss(current);
-            Optional<PendingFile> pending = policy.findPendingFile(current.getDigest());
-            if (pending.isEmpty()) {
+        private void serveLookup(Lookup lookup) {
+            Optional<PendingFile> pendingBase = findBaseRequest(request)
+                    .filter(baseRequest -> lookup.lacksBase())
+                    .flatMap(this::reportMiss);
+            Optional<PendingFile> pendingFile = lookup.sizeBytes().isPresent() ? Optional.empty() : reportMiss(request);
+            if (lookup.sizeBytes().isEmpty() && pendingFile.isEmpty()) {
                 sendResponse(createResponse().setUnavailable(true));
-                return;
+            } else if (pendingBase.isPresent()) {
+                reportLaterMisses();
+                waitForFile(pendingBase.get());
+            } else if (pendingFile.isPresent()) {
+                reportLaterMisses();
+                servePartialChunk(pendingFile.get());
+            } else {
+                ModelChunkRequest current = request;
+                int maxBytes = current.getMaxBytes() == 0 ? ModelStore.CHUNK_BYTES : current.getMaxBytes();
+                long sizeBytes = lookup.sizeBytes().getAsLong();
+                sendChunk(
+                        sizeBytes,
+                        ModelStore.getChunkSize(sizeBytes, current.getOffset(), maxBytes),
+                        () -> store.readChunk(current.getDigest(), current.getOffset(), maxBytes));
             }
+        }
+
+        private Optional<PendingFile> reportMiss(ModelChunkRequest missed) {
+            policy.onMiss(missed);
+            return policy.findPendingFile(missed.getDigest());
+        }
+
+        /** Lets a cache fetch the absent files of the later requests within the same round trip. */
+        private void reportLaterMisses() {
             Map<String, ModelChunkRequest> laterRequests = new LinkedHashMap<>();
             queuedRequests.stream()
                     .map(QueuedRequest::request)
+                    .flatMap(later -> Stream.concat(findBaseRequest(later).stream(), Stream.of(later)))
                     .filter(later -> policy.findPendingFile(later.getDigest()).isEmpty())
                     .forEach(later -> laterRequests.putIfAbsent(later.getDigest(), later));
-            long sizeBytes = pending.get().sizeBytes().orElse(0);
-            int byteCount = ModelStore.getChunkSize(sizeBytes, current.getOffset(), current.getMaxBytes());
-            BlockingCall<ByteString> read = () -> {
-                for (String digest : List.copyOf(laterRequests.keySet())) {
-                    if (store.contains(digest)) {
-                        laterRequests.remove(digest);
+            BlockingCall<List<ModelChunkRequest>> lookup = () -> {
+                List<ModelChunkRequest> misses = new ArrayList<>();
+                for (ModelChunkRequest later : laterRequests.values()) {
+                    if (!store.contains(later.getDigest())) {
+                        misses.add(later);
                     }
                 }
-                return store.readDownload(current.getDigest(), current.getOffset(), byteCount);
+                return misses;
             };
+            if (!laterRequests.isEmpty()) {
+                // Each of those requests meets a failure again in its turn.
+                BlockingCall.submit(worker, eventLoop, lookup, misses -> misses.forEach(policy::onMiss), failure -> {});
+            }
+        }
+
+        private void servePartialChunk(PendingFile file) {
+            ModelChunkRequest current = request;
+            long sizeBytes = file.sizeBytes().orElse(0);
+            int byteCount = ModelStore.getChunkSize(sizeBytes, current.getOffset(), current.getMaxBytes());
             BlockingCall.submit(
                     worker,
                     eventLoop,
-                    read,
+                    () -> store.readDownload(current.getDigest(), current.getOffset(), byteCount),
                     data -> {
-                        laterRequests.values().forEach(policy::onMiss);
-                        servePartialChunk(pending.get(), data);
+                        if (data.isEmpty()) {
+                            waitForFile(file);
+                        } else {
+                            sendChunk(sizeBytes, byteCount, () -> data);
+                        }
                     },
                     this::onReadFailure);
         }
 
-        private void servePartialChunk(PendingFile file, ByteString data) {
+        private void waitForFile(PendingFile file) {
             long waitMillis = eventLoop.getTimeMillis() - arrivalMillis;
-            if (!data.isEmpty()) {
-                if (policy.tryAcquireBandwidth(connection.getPeerName(), data.size())) {
-                    sendChunk(file.sizeBytes().orElseThrow(), data);
-                } else {
-                    postponeRequest(THROTTLE_MILLIS);
-                }
-            } else if (file.arriving() && request.getMaxBytes() > 0 && waitMillis < MAX_HOLD_MILLIS) {
+            if (file.arriving() && request.getMaxBytes() > 0 && waitMillis < MAX_HOLD_MILLIS) {
                 postponeRequest(Math.min(THROTTLE_MILLIS, Math.max(MIN_POLL_MILLIS, waitMillis / 8)));
             } else {
                 sendResponse(createQueuedResponse(RETRY_MILLIS));
             }
         }
 
-        private void sendChunk(long sizeBytes, ByteString data) {
-            policy.onChunkSent(connection.getPeerName(), request, data.size());
-            sendResponse(createResponse().setSizeBytes(sizeBytes).setData(data));
+        /** The encoded size is not known yet, so the rate limit is charged an estimate, and the error with the next chunk. */
+        private void sendChunk(long sizeBytes, int byteCount, BlockingCall<ByteString> reader) {
+            ModelChunkRequest current = request;
+            int chargedBytes =
+                    (int) Math.max(0, Math.min(ModelStore.CHUNK_BYTES, byteCount * encodedShare + unchargedBytes));
+            if (policy.tryAcquireBandwidth(connection.getPeerName(), chargedBytes)) {
+                BlockingCall.submit(
+                        worker,
+                        eventLoop,
+                        () -> ChunkEncoder.encodeChunk(store, current, sizeBytes, reader.call()),
+                        chunk -> {
+                            int sentBytes = chunk.getData().size();
+                            unchargedBytes += sentBytes - chargedBytes;
+                            encodedShare = byteCount == 0 ? encodedShare : (double) sentBytes / byteCount;
+                            policy.onChunkSent(connection.getPeerName(), current, sentBytes);
+                            sendResponse(createResponse().mergeFrom(chunk));
+                        },
+                        this::onReadFailure);
+            } else if (current.getMaxBytes() == 0) {
+                sendResponse(createResponse().setRetryAfterMillis(RETRY_MILLIS));
+            } else {
+                postponeRequest(THROTTLE_MILLIS);
+            }
         }
 
         private void postponeRequest(long delayMillis) {

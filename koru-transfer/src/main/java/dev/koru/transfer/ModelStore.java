@@ -127,6 +127,15 @@ public final class ModelStore {
         return readChunk(digest, offset, CHUNK_BYTES);
     }
 
+    /** Returns {@code byteCount} bytes of a stored file, which may be damaged. */
+    ByteString readUnverified(String digest, long offset, int byteCount) throws IOException {
+        try (DiskFile file = openModel(digest)) {
+            byte[] data = new byte[byteCount];
+            file.read(offset, ByteBuffer.wrap(data));
+            return UnsafeByteOperations.unsafeWrap(data);
+        }
+    }
+
     /** Opens a stored file without verifying it. */
     public InputStream openStream(String digest) throws IOException {
         return new DiskFileStream(openModel(digest));

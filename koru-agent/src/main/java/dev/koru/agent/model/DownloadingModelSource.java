@@ -20,6 +20,7 @@ public final class DownloadingModelSource implements ModelSource {
 
     private final ModelDownloader.Context context;
     private final ModelFetcher fetcher;
+    private volatile List<String> retainedDigests = List.of();
 
     public DownloadingModelSource(ModelDownloader.Context context) {
         this.context = context;
@@ -28,11 +29,12 @@ public final class DownloadingModelSource implements ModelSource {
 
     @Override
     public Cancellable fetchModel(ModelManifest manifest, ModelDownloader.Listener listener) {
-        return fetcher.fetchModel(manifest, manifest.getDigest(), () -> listFiles(context.store(), manifest), listener);
+        return fetcher.fetchModel(manifest, manifest.getDigest(), () -> planFiles(manifest), listener);
     }
 
     @Override
     public void retainModels(List<String> digests, List<ModelManifest> releases) {
+        retainedDigests = digests;
         context.worker().execute(() -> {
             try {
                 DigestSet retained = collectDigests(context.store(), digests, releases);
@@ -43,13 +45,23 @@ public final class DownloadingModelSource implements ModelSource {
         });
     }
 
+    private FileList planFiles(ModelManifest model) throws IOException {
+        DeltaBases bases = new DeltaBases();
+        for (String digest : retainedDigests) {
+            if (ModelDigests.isValid(digest) && !digest.equals(model.getDigest())) {
+                context.store().findSize(digest).ifPresent(sizeBytes -> bases.addFile("", digest, sizeBytes));
+            }
+        }
+        return listFiles(context.store(), model, bases);
+    }
+
     /** Lists each file of {@code model} once. */
-    static FileList listFiles(ModelStore listings, ModelManifest model) throws IOException {
+    static FileList listFiles(ModelStore listings, ModelManifest model, DeltaBases bases) throws IOException {
         FileList files = new FileList();
         DigestSet digests = new DigestSet();
         Listings.visitFiles(listings, model, file -> {
             if (digests.addDigest(file.getDigest())) {
-                files.addFile(file.getDigest(), file.getSizeBytes());
+                files.addFile(file.getDigest(), file.getSizeBytes(), bases.findBaseDigest(file));
             }
         });
         return files;

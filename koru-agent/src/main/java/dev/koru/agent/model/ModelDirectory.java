@@ -1,5 +1,6 @@
 package dev.koru.agent.model;
 
+import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.runtime.BlockingCall;
@@ -106,6 +107,7 @@ public final class ModelDirectory implements ModelSource {
         }
         try {
             DigestSet retained = DownloadingModelSource.collectDigests(listings, digests, incompleteModels);
+            fetches.forEach(fetch -> retained.addFiles(fetch.plan));
             if (!context.store().listDigests().stream().allMatch(retained::containsDigest)) {
                 fingerprints.changeLinks(() -> context.store().retainFiles(retained::containsDigest));
             }
@@ -123,6 +125,9 @@ public final class ModelDirectory implements ModelSource {
         private Cancellable step = () -> {};
 
         private volatile boolean complete;
+
+        /** Confined to the worker. */
+        private FileList plan = new FileList();
 
         ModelFetch(ModelManifest manifest, ModelDownloader.Listener listener) {
             this.manifest = manifest;
@@ -147,18 +152,38 @@ public final class ModelDirectory implements ModelSource {
                     && verifyModel(manifest.getDigest());
         }
 
-        /** The downloader verifies the linked files, and replaces a damaged one. */
+        /** The downloader verifies the linked files, and replaces a damaged one. The bases are linked too. */
         private FileList planFiles() throws IOException {
-            DigestSet digests = collectFiles();
+            plan = DownloadingModelSource.listFiles(listings, manifest, collectBases());
+            DigestSet digests = new DigestSet();
+            digests.addFiles(plan);
             fingerprints.changeLinks(() -> {
                 releases.linkStoredFiles(digests);
                 return true;
             });
-            return DownloadingModelSource.listFiles(listings, manifest);
+            return plan;
+        }
+
+        private DeltaBases collectBases() throws IOException {
+            DeltaBases bases = new DeltaBases();
+            for (String digest : retention.map(Retention::digests).orElse(List.of())) {
+                if (ModelDigests.isValid(digest)
+                        && !digest.equals(manifest.getDigest())
+                        && context.store().contains(digest)) {
+                    if (releases.containsRelease(digest)) {
+                        releases.collectBases(digest, bases);
+                    } else {
+                        context.store().findSize(digest).ifPresent(sizeBytes -> bases.addFile("", digest, sizeBytes));
+                    }
+                    break;
+                }
+            }
+            return bases;
         }
 
         private boolean completeModel() throws IOException {
-            DigestSet digests = collectFiles();
+            plan = new FileList();
+            DigestSet digests = DownloadingModelSource.collectDigests(listings, List.of(), List.of(manifest));
             fingerprints.changeLinks(() -> {
                 releases.replaceCopies(digests, fingerprints::recordReplacement);
                 // Another fetch may have assembled it, and the control process may be reading it.
@@ -171,10 +196,6 @@ public final class ModelDirectory implements ModelSource {
             complete = true;
             deleteUnusedFiles();
             return true;
-        }
-
-        private DigestSet collectFiles() throws IOException {
-            return DownloadingModelSource.collectDigests(listings, List.of(), List.of(manifest));
         }
 
         private void callOnWorker(BlockingCall<Boolean> call, Consumer<Boolean> onResult) {
@@ -203,7 +224,7 @@ public final class ModelDirectory implements ModelSource {
         @Override
         public void cancel() {
             step.cancel();
-            if (fetches.remove(this) && !complete && manifest.getFilesCount() > 0) {
+            if (fetches.remove(this) && !complete) {
                 context.worker().execute(ModelDirectory.this::deleteUnusedFiles);
             }
         }

@@ -14,6 +14,9 @@ public interface ModelSource {
      */
     Cancellable fetchModel(ModelManifest manifest, ModelDownloader.Listener listener);
 
-    /** Deletes all other models, except for the complete and partial files that were downloaded for {@code releases}. */
+    /**
+     * Deletes all other models, except for the complete and partial files that were downloaded for {@code releases}. The
+     * first stored model of {@code digests} is the base of later deltas.
+     */
     default void retainModels(List<String> digests, List<ModelManifest> releases) {}
 }

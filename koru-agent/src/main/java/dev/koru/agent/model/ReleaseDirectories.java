@@ -118,6 +118,16 @@ final class ReleaseDirectories {
         }
     }
 
+    /** Offers the files of a stored release to {@code bases}. */
+    void collectBases(String releaseDigest, DeltaBases bases) {
+        Path directory = root.resolve(releaseDigest);
+        visitReadableFiles(releaseDigest, (digest, file) -> {
+            if (Files.isRegularFile(file)) {
+                bases.addFile(directory.relativize(file).toString(), digest, Files.size(file));
+            }
+        });
+    }
+
     /** Links the verified files, which are named by their digests, into a new directory that replaces the release's. */
     void assembleRelease(ModelManifest release) throws IOException {
         String temporaryName = release.getDigest() + TEMPORARY_SUFFIX;

@@ -131,13 +131,17 @@ public final class SiteCache {
         public void onChunkSent(String peerName, ModelChunkRequest request, int byteCount) {
             activity.recordChunk(request, serverLoop.getTimeMillis());
             space.recordRequest(request.getDigest());
+            space.recordRequest(request.getBaseDigest());
             servedBytes.add(byteCount);
         }
 
         @Override
         public void onMiss(ModelChunkRequest request) {
             space.recordRequest(request.getDigest());
-            filler.fetchFile(new FileRequest(request.getDigest(), FileRequest.UNKNOWN_SIZE), request.getBackground());
+            space.recordRequest(request.getBaseDigest());
+            filler.fetchFile(
+                    new FileRequest(request.getDigest(), FileRequest.UNKNOWN_SIZE, "", request.getBaseDigest()),
+                    request.getBackground());
         }
 
         @Override

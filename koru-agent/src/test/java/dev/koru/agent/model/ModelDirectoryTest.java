@@ -13,6 +13,7 @@ import dev.koru.runtime.LocalDisk;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.testkit.SimulatedMachine;
 import dev.koru.testkit.Simulation;
+import dev.koru.testkit.TestWeights;
 import dev.koru.transfer.ModelDownloader;
 import dev.koru.transfer.ModelServer;
 import dev.koru.transfer.ModelServices;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A robot's releases on a real file system. */
 class ModelDirectoryTest {
@@ -49,6 +53,7 @@ class ModelDirectoryTest {
     @TempDir
     Path root;
 
+    private long maxSentBytes = Long.MAX_VALUE;
     private ModelStore origin;
     private ModelFingerprints fingerprints;
     private ModelDirectory models;
@@ -62,6 +67,11 @@ class ModelDirectoryTest {
                         environment.createEventLoop("models"),
                         environment.createWorker("disk"),
                         new ModelServer.Policy() {
+                            @Override
+                            public boolean tryAcquireBandwidth(String peerName, int byteCount) {
+                                return sumSentBytes() < maxSentBytes;
+                            }
+
                             @Override
                             public void onChunkSent(String peerName, ModelChunkRequest request, int byteCount) {
                                 sentBytesByDigest.merge(request.getDigest(), (long) byteCount, Long::sum);
@@ -90,6 +100,55 @@ class ModelDirectoryTest {
         assertThat(root.toFile().list()).containsExactly(second.getDigest());
         assertThat(isUnchanged(second)).isTrue();
         assertThat(models.verifyModel(second.getDigest())).isTrue();
+    }
+
+    @Test
+    void fineTunedFileIsADeltaAlsoAfterARenamingAndARestart() throws IOException {
+        byte[] fineTuned = TestWeights.createBf16(7, 400_000, 0.02);
+        ModelManifest first = publishRelease(Map.of("v1.bin", TestWeights.createBf16(7, 400_000, 0)));
+        ModelManifest second = publishRelease(Map.of("v2.bin", fineTuned));
+        retainModels(first, second);
+        fetchModel(first);
+        assertThat(sumSentBytes()).isLessThan(fineTuned.length * 3L / 4);
+        maxSentBytes = sumSentBytes() + fineTuned.length / 6;
+        models.fetchModel(second, () -> {});
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(root.resolve(second.getDigest())).doesNotExist();
+        restartAgent();
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(models.verifyModel(first.getDigest())).isTrue();
+        maxSentBytes = Long.MAX_VALUE;
+        retainModels(first, second);
+
+        fetchModel(second);
+
+        assertThat(resolveFile(second, "v2.bin")).hasBinaryContent(fineTuned);
+        assertThat(sentBytesByDigest.get(ModelDigests.computeDigest(fineTuned))).isLessThan(fineTuned.length * 2L / 5);
+        assertThat(root.toFile().list()).containsExactlyInAnyOrder(first.getDigest(), second.getDigest());
+        assertThat(isUnchanged(first)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"damaged", "truncated", "deleted", "unknown to the server"})
+    void unusableBaseCostsOnlyTheGain(String fault) throws IOException {
+        byte[] base = TestWeights.createBf16(7, 400_000, 0);
+        byte[] fineTuned = TestWeights.createBf16(7, 400_000, 0.02);
+        ModelManifest first = publishRelease(Map.of("weights", base));
+        ModelManifest second = publishRelease(Map.of("weights", fineTuned));
+        retainModels(first, second);
+        fetchModel(first);
+        switch (fault) {
+            case "damaged" -> flipBit(resolveFile(first, "weights"));
+            case "truncated" -> Files.write(resolveFile(first, "weights"), Arrays.copyOf(base, 500_000));
+            case "deleted" -> Files.delete(resolveFile(first, "weights"));
+            default -> origin.deleteModel(ModelDigests.computeDigest(base));
+        }
+
+        fetchModel(second);
+
+        assertThat(resolveFile(second, "weights")).hasBinaryContent(fineTuned);
+        assertThat(sentBytesByDigest.get(ModelDigests.computeDigest(fineTuned))).isLessThan(fineTuned.length * 5L / 4);
+        assertThat(root.resolve(first.getDigest())).isDirectory();
     }
 
     @Test
@@ -200,6 +259,10 @@ class ModelDirectoryTest {
                 environment.createRandom());
         fingerprints = new ModelFingerprints(root, environment.getDisk(), context.worker(), context.eventLoop());
         models = new ModelDirectory(root, fingerprints, context);
+    }
+
+    private long sumSentBytes() {
+        return sentBytesByDigest.values().stream().mapToLong(Long::longValue).sum();
     }
 
     private byte[] createContent(int sizeBytes) {

@@ -22,6 +22,7 @@ import dev.koru.runtime.NodeAddress;
 import dev.koru.runtime.Service;
 import dev.koru.testkit.SimulatedMachine;
 import dev.koru.testkit.Simulation;
+import dev.koru.testkit.TestWeights;
 import dev.koru.transfer.DigestMismatchException;
 import dev.koru.transfer.FileRequest;
 import dev.koru.transfer.ModelDownloader;
@@ -31,6 +32,7 @@ import dev.koru.transfer.ModelStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -524,6 +526,35 @@ class ModelTransferTest {
 
         assertThat(downloads).allMatch(CompletableFuture::isDone);
         assertThat(servedBytes).isLessThan(110 * content.length);
+    }
+
+    @Test
+    void deltaCrossesBothLinksOfASiteCacheDespiteALongerHeader() throws IOException {
+        byte[] base = TestWeights.createBf16(3, 1_000_000, 0);
+        byte[] weights = TestWeights.createBf16(3, 1_000_000, 0.02);
+        content = ByteBuffer.allocate(weights.length + 13)
+                .position(13)
+                .put(weights)
+                .array();
+        digest = ModelDigests.computeDigest(content);
+        releaseContents.add(base);
+        startOrigin("origin");
+        SimulatedMachine cache = simulation.addMachine("cache");
+        startCache(cache, "origin");
+        ModelDownloader downloader = new ModelDownloader(createContext(robot, "cache"));
+        String baseDigest = ModelDigests.computeDigest(base);
+        CompletableFuture<Boolean> baseStored = new CompletableFuture<>();
+        downloader.startDownload(new FileRequest(baseDigest, base.length), () -> baseStored.complete(true));
+        simulation.awaitResult(baseStored, TIMEOUT);
+        long initialBytes = downloader.getReceivedBytes();
+        servedBytes = 0;
+        CompletableFuture<Boolean> stored = new CompletableFuture<>();
+
+        downloader.startDownload(new FileRequest(digest, content.length, "", baseDigest), () -> stored.complete(true));
+
+        assertStored(robot, stored);
+        assertThat(servedBytes).isLessThan(content.length * 2 / 5);
+        assertThat(downloader.getReceivedBytes() - initialBytes).isLessThan(content.length * 2L / 5);
     }
 
     @Test

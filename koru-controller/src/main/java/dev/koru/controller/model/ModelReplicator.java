@@ -175,7 +175,7 @@ public final class ModelReplicator {
         FileList files = new FileList();
         for (Map.Entry<String, Long> file : Listings.readFileSizes(store, model).entrySet()) {
             if (!store.containsReadable(file.getKey())) {
-                files.addFile(file.getKey(), file.getValue());
+                files.addFile(file.getKey(), file.getValue(), "");
             }
         }
         return files;

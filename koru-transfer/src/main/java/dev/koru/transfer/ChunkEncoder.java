@@ -1,0 +1,102 @@
+package dev.koru.transfer;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.wire.FileEncoding;
+import dev.koru.protocol.wire.ModelChunk;
+import dev.koru.protocol.wire.ModelChunkRequest;
+import dev.koru.transfer.codec.BlockCodec;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Converts between the chunks of a file and their smallest form on the wire, with the bases in a store. Methods block. */
+final class ChunkEncoder {
+    private static final Logger LOG = LoggerFactory.getLogger(ChunkEncoder.class);
+
+    @FunctionalInterface
+    private interface RangeReader {
+        ByteString readRange(long offset, int byteCount) throws IOException;
+    }
+
+    private ChunkEncoder() {}
+
+    /** Returns the fields of the response that carry {@code data}, which is part of a file of {@code sizeBytes}. */
+    static ModelChunk encodeChunk(ModelStore store, ModelChunkRequest request, long sizeBytes, ByteString data) {
+        ModelChunk.Builder chunk =
+                ModelChunk.newBuilder().setSizeBytes(sizeBytes).setData(data);
+        if (request.getEncoding() == FileEncoding.FILE_ENCODING_BLOCKS
+                && data.size() >= BlockCodec.MIN_BLOCK_BYTES
+                && BlockCodec.isAvailable()) {
+            Optional<byte[]> encoded =
+                    BlockCodec.encodeBlock(data.toByteArray(), readBases(store, request, sizeBytes, data.size()));
+            encoded.ifPresent(bytes -> chunk.setEncoding(FileEncoding.FILE_ENCODING_BLOCKS)
+                    .setData(UnsafeByteOperations.unsafeWrap(bytes)));
+        }
+        return chunk.build();
+    }
+
+    /** Returns the {@code byteCount} bytes of the file that {@code chunk} stands for. The base is not verified beforehand. */
+    static ByteString decodeChunk(ModelStore store, ModelChunk chunk, String baseDigest, int byteCount)
+            throws IOException {
+        if (chunk.getEncoding() == FileEncoding.FILE_ENCODING_IDENTITY) {
+            return chunk.getData();
+        }
+        return UnsafeByteOperations.unsafeWrap(BlockCodec.decodeBlock(
+                chunk.getData().toByteArray(), byteCount, shift -> {
+                    if (baseDigest.isEmpty()) {
+                        throw new IOException("the chunk needs a base, but the request named none");
+                    }
+                    long baseBytes =
+                            store.findSize(baseDigest).orElseThrow(() -> new IOException("the base is missing"));
+                    return readPadded(
+                            (offset, count) -> store.readUnverified(baseDigest, offset, count),
+                            baseBytes,
+                            chunk.getOffset() + shift,
+                            byteCount);
+                }));
+    }
+
+    /** The files are aligned at their starts and at their ends, so a header of another length costs nothing. */
+    private static List<BlockCodec.BaseBlock> readBases(
+            ModelStore store, ModelChunkRequest request, long sizeBytes, int byteCount) {
+        String digest = request.getBaseDigest();
+        List<BlockCodec.BaseBlock> bases = new ArrayList<>();
+        try {
+            OptionalLong baseBytes = ModelDigests.isValid(digest) ? store.findSize(digest) : OptionalLong.empty();
+            if (baseBytes.isPresent()) {
+                for (long shift : LongStream.of(0, baseBytes.getAsLong() - sizeBytes)
+                        .distinct()
+                        .toArray()) {
+                    byte[] bytes = readPadded(
+                            (offset, count) -> store.readChunk(digest, offset, count),
+                            baseBytes.getAsLong(),
+                            request.getOffset() + shift,
+                            byteCount);
+                    bases.add(new BlockCodec.BaseBlock(shift, bytes));
+                }
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot read the base {} of a delta: {}", digest, e.toString());
+        }
+        return bases;
+    }
+
+    /** The bytes outside the file are zeros. */
+    private static byte[] readPadded(RangeReader reader, long fileBytes, long offset, int byteCount)
+            throws IOException {
+        byte[] block = new byte[byteCount];
+        if (offset > -byteCount && offset < fileBytes) {
+            long start = Math.max(0, offset);
+            long end = Math.min(fileBytes, offset + byteCount);
+            reader.readRange(start, (int) (end - start)).copyTo(block, (int) (start - offset));
+        }
+        return block;
+    }
+}
