@@ -85,6 +85,18 @@ class ConnectionTest(ControlProcessFixture):
         self.agent.send_message("error", message="a control process is already attached")
         self.agent.wait_for_message("attach")
 
+    def test_names_the_running_model_only_to_an_agent_that_accepts_it(self) -> None:
+        self.activate_new_model()
+        self.assertNotIn("digest", self.agent.wait_for_message("report"))
+        if not any(message["type"] == "identify" for message in self.agent.messages):
+            self.skipTest("the control process does not identify itself")
+        self.agent.send_message("identified", accepts_digests=True)
+        self.assertGreaterEqual(
+            self.agent.wait_for_message("report", digest=NEW)["running_millis"], 0
+        )
+        self.send_assignment(revert_sequence=1)
+        self.agent.wait_for_message("report", digest=OLD)
+
     def test_declares_unconfirmed_reports_as_a_gap(self) -> None:
         if not all([self.agent.wait_for_message("report").get("confirm") for _ in range(3)]):
             self.skipTest("the control process requests no confirmations")

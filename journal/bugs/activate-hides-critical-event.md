@@ -14,6 +14,6 @@ The status still waits for exit code 0.
 **Failed attempt.** Counting reports under the new model from the grant deadline [rolled back good models](hook-restart-counts-against-candidate.md).
 Moving only reports with events would do the same.
 
-**Open.** If the reporting connection outlasts the switch, or each report has its own, events before the exit of `activate` still count for the old model. An event 3 s into the hook
-can be the old program's stop or the candidate's collision, and the agent sees the same lines in both cases. The expected failure is
-`HookSwitchTest.reportsOfALastingConnectionChangeTheirModelDuringTheHook`.
+**Second fix.** If the reporting connection outlasted the switch, or each report had its own, events before the exit of `activate` still counted for the old model. An event 3 s into the hook
+can be the old program's stop or the candidate's collision, and the agent sees the same lines in both cases. Such reports are now [ambiguous](../report-attribution.md), unless they name their model
+(`HookSwitchTest.reportsOfALastingConnectionAreAmbiguousDuringTheHook`).

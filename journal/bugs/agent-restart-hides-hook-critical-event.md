@@ -13,5 +13,4 @@
 **Cost.** If a hook keeps running after it has started the old model, that model's events count for the candidate until the new agent's hook exits. The agent
 [cannot see the moment of such a switch](activate-hides-critical-event.md).
 A model tester of the fixes thus rolled back a good model, with a hook that restarts the program and watches it for 12 s. The new agent sees one connection, as with a hook that waits for a task.
-The rule stays, because a candidate's critical event in those seconds is likelier than the old model's, and hiding it is worse.
-`HookSwitchTest.reportsOfARestartedAgentHaveTheOldModelOnceTheWatchdogHasStartedIt` is the expected failure.
+Such reports are now [ambiguous](../report-attribution.md), unless they name their model (`HookSwitchTest.reportsOfARestartedAgentAreAmbiguousUntilTheRevertEnds`).

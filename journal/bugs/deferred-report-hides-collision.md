@@ -11,6 +11,6 @@ or if the hook then failed. `8cbf5586` stored it under the candidate.
 
 **Test.** `HookSwitchTest.firstReportOfAProgramWithALongIntervalWaitsForItsSecond` and `reportsReturnToTheOldModelIfTheHookFailsOrDeclinesAfterARestart`.
 
-**Open.** A program that waits for its first confirmation, or exits after its first report, sends the same as an exit handler. So does one whose second report misses the deferral.
+**Second fix.** A program that waits for its first confirmation, or exits after its first report, sends the same as an exit handler. So does one whose second report misses the deferral.
 A confirmed report is on disk with its model, so the agent cannot decide later. The earlier rule was worse: it charged an exit handler's stop to the candidate in every rollout.
-`HookSwitchTest.firstReportOfAProgramThatAwaitsConfirmationsCountsForTheNewModel` is the expected failure.
+Such a report is now [ambiguous](../report-attribution.md), unless it names its model (`HookSwitchTest.firstReportOfAProgramThatAwaitsConfirmationsIsAmbiguous`).

@@ -9,6 +9,6 @@
 **Fix.** A report with events counts under the lost model if its interval began before the loss, or if it ends within 2 s of it while no model runs.
 Other reports keep the present model, so an idle robot does not seem to run the candidate.
 
-**Test.** `LostModelTest`.
+**Test.** `ReportAttributorTest`.
 
 **Cost.** An event of the fallback within that one report counts against the model that has just crashed.

@@ -46,6 +46,7 @@ struct koru_connection {
     char client_id[17];
     double confirmed_report_count;
     bool identified;
+    bool accepts_digests;
 };
 
 static void append_bytes(byte_queue *queue, const char *bytes, size_t size) {
@@ -175,6 +176,7 @@ static void open_connection(koru_connection *connection) {
     connection->received.size = connection->unsent.size = 0;
     connection->saved_report_count = 0;
     connection->identified = false;
+    connection->accepts_digests = false;
     koru_open_socket(&connection->socket, connection->socket_path);
 }
 
@@ -243,6 +245,10 @@ void koru_destroy_connection(koru_connection *connection) {
     free(connection);
 }
 
+bool koru_accepts_digests(const koru_connection *connection) {
+    return connection->accepts_digests;
+}
+
 bool koru_is_connected(const koru_connection *connection) {
     return connection->socket.open;
 }
@@ -302,6 +308,7 @@ static void handle_message(koru_connection *connection, const cJSON *message) {
         connection->saved_report_count = report_count;
     } else if (koru_has_type(message, "identified")) {
         connection->identified = true;
+        connection->accepts_digests = cJSON_IsTrue(cJSON_GetObjectItem(message, "accepts_digests"));
     } else if (koru_has_type(message, "error") && !connection->attached) {
         connection->attach_refused = true;
     } else if (koru_has_type(message, "assignment")) {

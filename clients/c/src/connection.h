@@ -12,6 +12,9 @@ koru_connection *koru_create_connection(const char *socket_path, const koru_call
 /* Detaches first. The reports that the agent does not save in time become a gap. */
 void koru_destroy_connection(koru_connection *connection);
 
+/* Returns whether the agent lets a report name its model. */
+bool koru_accepts_digests(const koru_connection *connection);
+
 bool koru_is_connected(const koru_connection *connection);
 bool koru_is_awaiting_assignment(const koru_connection *connection);
 

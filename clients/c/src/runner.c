@@ -18,6 +18,8 @@ struct koru_runner {
     koru_loader loader;
     koru_assignment assignment;
     koru_digest running;
+    /* When running replaced another model, or 0. */
+    int64_t switch_millis;
     double confirmed_revert_sequence;
     int64_t next_safe_point_millis;
     int64_t next_wait_millis;
@@ -93,6 +95,7 @@ static void switch_model(koru_runner *runner) {
         digest = koru_find_model(&runner->loader, fallback) == NULL ? NO_MODEL : fallback;
     }
     if (!koru_is_same_digest(digest, runner->running)) {
+        runner->switch_millis = runner->running.present ? get_boot_time_millis() : 0;
         runner->running = digest;
         announce_running_model(runner);
         koru_update_loads(&runner->loader, &runner->assignment, digest);
@@ -134,6 +137,17 @@ static void request_grant(koru_runner *runner) {
     wait_while(runner, is_grant_needed);
 }
 
+static cJSON *name_model(const koru_runner *runner, cJSON *report) {
+    if (runner->running.present && koru_accepts_digests(runner->connection)) {
+        require_allocation(cJSON_AddStringToObject(report, "digest", runner->running.text));
+        if (runner->switch_millis != 0) {
+            double running_millis = (double)(get_boot_time_millis() - runner->switch_millis);
+            require_allocation(cJSON_AddNumberToObject(report, "running_millis", running_millis));
+        }
+    }
+    return report;
+}
+
 koru_runner *koru_create_runner(const char *socket_path, const koru_callbacks *callbacks) {
     if (socket_path == NULL || callbacks == NULL || callbacks->load_model == NULL || callbacks->unload_model == NULL ||
         callbacks->stop_robot == NULL) {
@@ -167,7 +181,7 @@ bool koru_send_report(koru_runner *runner, const koru_report *report) {
     if (runner->last_poll_millis == 0) {
         process_messages(runner, 0);
     }
-    bool sent = koru_send_message(runner->connection, koru_create_report_message(report));
+    bool sent = koru_send_message(runner->connection, name_model(runner, koru_create_report_message(report)));
     /* An idle robot may only report, and must still reconnect and start its loads. */
     if (get_boot_time_millis() - runner->last_poll_millis >= IDLE_POLL_PERIOD_MILLIS) {
         process_messages(runner, 0);

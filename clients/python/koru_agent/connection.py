@@ -72,6 +72,7 @@ class AgentConnection:
         self._client_id = os.urandom(8).hex()
         self._confirmed_report_count = 0
         self._identified = False
+        self._accepts_digests = False
         _connections.add(self)
 
     def is_open(self) -> bool:
@@ -111,11 +112,18 @@ class AgentConnection:
             self._transfer_bytes()
         return self.is_open()
 
-    def send_report(self, report: HealthReport) -> bool:
+    def send_report(
+        self, report: HealthReport, digest: str | None = None, switch_millis: int | None = None
+    ) -> bool:
+        """Send a report about digest, which replaced another model at switch_millis."""
         self._unconfirmed_report_count += 1
         message = report.create_message()
         if self._identified:
             message["clock_millis"] = get_boot_time_millis()
+        if self._accepts_digests and digest is not None:
+            message["digest"] = digest
+            if switch_millis is not None:
+                message["running_millis"] = get_boot_time_millis() - switch_millis
         return self.send_message(message)
 
     def receive_messages(self, timeout_seconds: float) -> list[Message]:
@@ -224,6 +232,7 @@ class AgentConnection:
         self._unsent.clear()
         self._saved_report_count = 0
         self._identified = False
+        self._accepts_digests = False
         paths = (f"{self._socket_path}{suffix}" for suffix in ("", FALLBACK_SUFFIX))
         if not any(_try_connect(client, Path(path)) for path in paths):
             self.close()
@@ -236,6 +245,7 @@ class AgentConnection:
             self._saved_report_count += added_count
         elif message["type"] == "identified":
             self._identified = True
+            self._accepts_digests = message.get("accepts_digests", False)
         elif message["type"] == "error" and not self._attached:
             self._attach_refused = True
         elif message["type"] == "assignment":

@@ -10,7 +10,7 @@ from typing import Generic
 
 from koru_agent.connection import AgentConnection
 from koru_agent.loader import Model, ModelLoader
-from koru_agent.messages import Assignment, HealthReport, create_safe_point
+from koru_agent.messages import Assignment, HealthReport, create_safe_point, get_boot_time_millis
 
 WAIT_SECONDS = 0.5
 WAIT_PERIOD_SECONDS = 10.0
@@ -41,6 +41,7 @@ class ModelRunner(Generic[Model]):
         self._stop_robot = stop_robot
         self._assignment = Assignment()
         self._running_digest: str | None = None
+        self._switch_millis: int | None = None
         self._confirmed_revert_sequence: int | None = None
         self._next_safe_point_time = 0.0
         self._next_wait_time = 0.0
@@ -73,7 +74,7 @@ class ModelRunner(Generic[Model]):
         # The first report needs a connection.
         if self._next_idle_poll_time == 0:
             self._process_messages()
-        is_sent = self._connection.send_report(report)
+        is_sent = self._connection.send_report(report, self._running_digest, self._switch_millis)
         # An idle robot may only report, and must still reconnect and start its loads.
         if time.monotonic() >= self._next_idle_poll_time:
             self._process_messages()
@@ -125,6 +126,7 @@ class ModelRunner(Generic[Model]):
         allowed_digests = (selected_digest, self._assignment.fallback_digest)
         digest = next(filter(self._loader.is_loaded, allowed_digests), None)
         if digest != self._running_digest:
+            self._switch_millis = None if self._running_digest is None else get_boot_time_millis()
             self._running_digest = digest
             self._announce_running_model()
             self._loader.update_loads(self._assignment, digest)

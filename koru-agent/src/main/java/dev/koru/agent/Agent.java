@@ -4,8 +4,9 @@ import dev.koru.agent.fencing.ModelSupervisor;
 import dev.koru.agent.link.GatewayLink;
 import dev.koru.agent.link.GatewaySource;
 import dev.koru.agent.report.FrameSender;
-import dev.koru.agent.report.LostModel;
+import dev.koru.agent.report.ReportAttributor;
 import dev.koru.agent.report.ReportCollector;
+import dev.koru.agent.report.ReportContext;
 import dev.koru.agent.report.ReportSpool;
 import dev.koru.agent.storage.AgentState;
 import dev.koru.agent.storage.ModelSlot;
@@ -47,7 +48,7 @@ public final class Agent {
     private final FrameSender sender;
     private final ReportCollector collector;
     private final ModelSupervisor supervisor;
-    private final LostModel lostModel = new LostModel();
+    private final ReportAttributor attributor;
     private LongConsumer saveListener = sequence -> {};
     private long statusRefreshMillis = Long.MIN_VALUE;
 
@@ -74,12 +75,15 @@ public final class Agent {
         supervisor = new ModelSupervisor(eventLoop, random, config, ports, new SupervisorListener());
         sender.setFailureListener(bootId, supervisor::recordUndeliveredSignals);
         AgentState state = supervisor.getState();
-        collector.setModel(
-                state.hasRunningModelId() && ports.controlProcess().isPreviousRevertRunning()
-                        ? state.getRunningModelId()
-                        : ModelDigests.toModelId(state.getKnownGood().getDigest()),
-                false);
-        updateSite();
+        long knownGoodModelId = ModelDigests.toModelId(state.getKnownGood().getDigest());
+        boolean revertsPreviousModel =
+                state.hasRunningModelId() && ports.controlProcess().isPreviousRevertRunning();
+        attributor = new ReportAttributor(revertsPreviousModel ? state.getRunningModelId() : knownGoodModelId);
+        if (state.hasRunningModelId() && state.getRunningModelId() != knownGoodModelId) {
+            attributor.setPreviousCandidate(state.getRunningModelId(), state.getRunningRolloutId());
+        }
+        collector.setModel(attributor.getRunningSource(), false);
+        applyDirective();
     }
 
     /** Assigns the known-good model to the control process, and connects to a gateway. */
@@ -115,15 +119,12 @@ public final class Agent {
 
     /** Records a report that ends now, under the running model. Reports are numbered from 1 in submission order. */
     public void submitReport(HealthReport report) {
-        collector.addReport(report, eventLoop.getTimeMillis());
+        collector.addReport(report, eventLoop.getTimeMillis(), attributor.getRunningSource());
     }
 
-    /**
-     * Records a report that ended at {@code endMillis}, and has waited for the agent since. Events that can have ended the run of
-     * a model count under that model.
-     */
-    public void submitReport(HealthReport report, long endMillis) {
-        collector.addReport(report, endMillis, lostModel.findModelId(report, endMillis));
+    /** Records a report that may have waited for the agent, under the model that a {@link ReportAttributor} finds for it. */
+    public void submitReport(HealthReport report, ReportContext context) {
+        collector.addReport(report, context.endMillis(), attributor.findSource(report, context));
     }
 
     /** Records adjacent past reports, the last of which ends now. They are stored, and the gate does not read them. */
@@ -198,7 +199,8 @@ public final class Agent {
         return spool.getReportCount();
     }
 
-    private void updateSite() {
+    private void applyDirective() {
+        attributor.applyDesiredState(supervisor.getDesiredState());
         collector.setCohort(supervisor.getState().getCohortId());
         if (supervisor.getState().hasSiteId()) {
             collector.setSite(new SpoolBlock.Site(
@@ -231,7 +233,7 @@ public final class Agent {
         @Override
         public void onDirectiveUpdate(DirectiveUpdate update) {
             supervisor.onDirectiveUpdate(update);
-            updateSite();
+            applyDirective();
         }
 
         @Override
@@ -266,7 +268,7 @@ public final class Agent {
                 }
             } else if (message.hasGrant()) {
                 supervisor.onGrant(message.getGrant());
-                updateSite();
+                applyDirective();
             } else if (message.hasGrantRefusal()) {
                 supervisor.onGrantRefusal(message.getGrantRefusal());
             }
@@ -285,9 +287,9 @@ public final class Agent {
         }
 
         @Override
-        public void onModelChanged(@Nullable String digest, boolean granted) {
-            lostModel.recordRunningModel(digest, eventLoop.getTimeMillis());
-            collector.setModel(digest == null ? 0 : ModelDigests.toModelId(digest), granted);
+        public void onModelChanged(@Nullable String digest, boolean granted, boolean betweenReports) {
+            attributor.setRunningModel(digest, betweenReports, eventLoop.getTimeMillis());
+            collector.setModel(attributor.getRunningSource(), granted);
         }
 
         @Override

@@ -5,9 +5,8 @@ import dev.koru.protocol.wire.IncidentCounter;
 import dev.koru.protocol.wire.RobotCounters;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +21,10 @@ final class CounterMerger {
 
     private final FleetCounts fleet;
     private @Nullable MergedRobot[] robotsById = {};
-    private final Map<Integer, List<UnstoredCounter>> unstoredByRobotId = new HashMap<>();
+
+    /** The robots that may have unstored counters. */
+    private final BitSet unstoredRobotIds = new BitSet();
+
     private final List<UnstoredEvents> changedEvents = new ArrayList<>();
 
     CounterMerger(FleetCounts fleet) {
@@ -55,13 +57,13 @@ final class CounterMerger {
         for (CountUpdate.ScoredReports scored : update.getScoredReportsList()) {
             MergedRobot robot = reserveRobot(scored.getRobotId());
             robot.setScoredReports(scored.getBootId(), scored.getLastReportSequence());
-            storedCount += subtractStored(scored.getRobotId(), robot, false);
+            storedCount += subtractStored(robot, false);
         }
         for (RobotCounters stored : update.getRobotCountersList()) {
             MergedRobot robot = reserveRobot(stored.getRobotId());
             boolean rebooted = !robot.hasBoot(stored.getBootId());
             if (robot.mergeCounts(stored.getBootId(), stored.getCounts())) {
-                storedCount += subtractStored(stored.getRobotId(), robot, rebooted);
+                storedCount += subtractStored(robot, rebooted);
             }
         }
         return storedCount;
@@ -82,18 +84,16 @@ final class CounterMerger {
     }
 
     void removeCounters(Predicate<UnstoredCounter> filter) {
-        for (List<UnstoredCounter> counters : unstoredByRobotId.values()) {
-            counters.stream().filter(filter).forEach(counter -> subtractCounter(counter, counter.latest));
-            counters.removeIf(UnstoredCounter::isEmpty);
+        for (MergedRobot robot : listRobotsWithUnstored()) {
+            robot.listUnstored().stream().filter(filter).forEach(counter -> subtractCounter(counter, counter.latest));
+            robot.removeEmptyCounters();
         }
-        unstoredByRobotId.values().removeIf(List::isEmpty);
         finishUpdate();
     }
 
     void shiftClock(long shiftMillis) {
-        unstoredByRobotId
-                .values()
-                .forEach(counters -> counters.forEach(counter -> {
+        listRobotsWithUnstored()
+                .forEach(robot -> robot.listUnstored().forEach(counter -> {
                     counter.lastEventMillis += shiftMillis;
                     Arrays.setAll(counter.floodMillis, index -> counter.floodMillis[index] + shiftMillis);
                 }));
@@ -103,7 +103,7 @@ final class CounterMerger {
             CohortCounts cohort, MergedRobot robot, RobotCounters received, IncidentCounter counter, long ageMillis) {
         long firstSequence = received.getCounts().getFirstReportSequence();
         int metricId = counter.getMetricId();
-        UnstoredCounter unstored = findUnstored(received, metricId);
+        UnstoredCounter unstored = findUnstored(robot, received, metricId);
         CounterIncrease increase = CounterIncrease.between(
                 unstored == null ? robot.getCounter(received.getBootId(), firstSequence, metricId) : unstored.latest,
                 counter);
@@ -116,9 +116,8 @@ final class CounterMerger {
                     firstSequence,
                     metricId,
                     cohort.reserveModel(received.getModelId()).reserveUnstoredEvents(cohort, metricId));
-            unstoredByRobotId
-                    .computeIfAbsent(received.getRobotId(), id -> new ArrayList<>(2))
-                    .add(unstored);
+            robot.addUnstored(unstored);
+            unstoredRobotIds.set(received.getRobotId());
         }
         unstored.latest = counter;
         unstored.lastEventMillis = fleet.getTimeMillis() - ageMillis;
@@ -147,8 +146,8 @@ final class CounterMerger {
         owner.announceIncreases(metricId, received.getModelId(), increases);
     }
 
-    private @Nullable UnstoredCounter findUnstored(RobotCounters received, int metricId) {
-        for (UnstoredCounter counter : unstoredByRobotId.getOrDefault(received.getRobotId(), List.of())) {
+    private @Nullable UnstoredCounter findUnstored(MergedRobot robot, RobotCounters received, int metricId) {
+        for (UnstoredCounter counter : robot.listUnstored()) {
             if (counter.bootId == received.getBootId()
                     && counter.firstSequence == received.getCounts().getFirstReportSequence()
                     && counter.metricId == metricId) {
@@ -159,13 +158,9 @@ final class CounterMerger {
     }
 
     /** If the robot has {@code rebooted}, its stored counters have replaced those of the other boots, perhaps before their publication. */
-    private int subtractStored(int robotId, MergedRobot robot, boolean rebooted) {
-        List<UnstoredCounter> counters = unstoredByRobotId.get(robotId);
-        if (counters == null) {
-            return 0;
-        }
+    private int subtractStored(MergedRobot robot, boolean rebooted) {
         int storedCount = 0;
-        for (UnstoredCounter counter : counters) {
+        for (UnstoredCounter counter : robot.listUnstored()) {
             boolean superseded = robot.hasUnknownCounts(counter.bootId, counter.firstSequence)
                     || (rebooted && !robot.hasBoot(counter.bootId));
             storedCount += subtractCounter(
@@ -174,16 +169,26 @@ final class CounterMerger {
                             ? counter.latest
                             : robot.getCounter(counter.bootId, counter.firstSequence, counter.metricId));
         }
-        counters.removeIf(UnstoredCounter::isEmpty);
-        if (counters.isEmpty()) {
-            unstoredByRobotId.remove(robotId);
-        }
+        robot.removeEmptyCounters();
         return storedCount;
     }
 
     private int subtractCounter(UnstoredCounter counter, IncidentCounter stored) {
         changedEvents.add(counter.events);
         return counter.subtractStored(stored);
+    }
+
+    private List<MergedRobot> listRobotsWithUnstored() {
+        List<MergedRobot> robots = new ArrayList<>();
+        for (int id = unstoredRobotIds.nextSetBit(0); id >= 0; id = unstoredRobotIds.nextSetBit(id + 1)) {
+            MergedRobot robot = reserveRobot(id);
+            if (robot.listUnstored().isEmpty()) {
+                unstoredRobotIds.clear(id);
+            } else {
+                robots.add(robot);
+            }
+        }
+        return robots;
     }
 
     private MergedRobot reserveRobot(int robotId) {

@@ -54,6 +54,10 @@ public final class CriticalMetrics {
         return true;
     }
 
+    boolean isCritical(long modelId, int metricId) {
+        return getEntryLimit(modelId, metricId, Long.MIN_VALUE) > 0;
+    }
+
     /** Returns how many entries a cohort may keep, or 0 if no rollout can count an event at {@code occurredMillis}. */
     int getEntryLimit(long modelId, int metricId, long occurredMillis) {
         long limit = 0;

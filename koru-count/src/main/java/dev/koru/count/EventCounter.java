@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -294,6 +295,10 @@ public final class EventCounter {
     @Nullable
     TrackedRobot findRobot(int robotId) {
         return robotId >= 0 && robotId < robotsById.length ? robotsById[robotId] : null;
+    }
+
+    Optional<TrackedCohort> findCohort(int cohortId) {
+        return Optional.ofNullable(cohorts.get(cohortId));
     }
 
     Collection<TrackedCohort> getCohorts() {

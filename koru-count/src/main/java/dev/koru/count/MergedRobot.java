@@ -2,8 +2,10 @@ package dev.koru.count;
 
 import dev.koru.protocol.wire.ActivationCounts;
 import dev.koru.protocol.wire.IncidentCounter;
+import java.util.ArrayList;
+import java.util.List;
 
-/** What a controller knows of one robot's stored counters. A fleet has up to a million, so it holds no message. */
+/** What a controller knows of one robot's counters. A fleet has up to a million robots, so the stored counters are in one array. */
 final class MergedRobot {
     private static final int FIELD_COUNT = 4;
     private static final int[] NO_VALUES = {};
@@ -19,6 +21,25 @@ final class MergedRobot {
     private long scoredBootId;
     private long scoredSequence;
 
+    private List<UnstoredCounter> unstored = List.of();
+
+    List<UnstoredCounter> listUnstored() {
+        return unstored;
+    }
+
+    void addUnstored(UnstoredCounter counter) {
+        if (unstored.isEmpty()) {
+            unstored = new ArrayList<>(2);
+        }
+        unstored.add(counter);
+    }
+
+    void removeEmptyCounters() {
+        if (!unstored.isEmpty() && unstored.removeIf(UnstoredCounter::isEmpty) && unstored.isEmpty()) {
+            unstored = List.of();
+        }
+    }
+
     boolean hasBoot(long otherBootId) {
         return bootId == otherBootId;
     }
@@ -33,7 +54,9 @@ final class MergedRobot {
         bootId = newBootId;
         firstSequence = counts.getFirstReportSequence();
         nextSequence = newNextSequence;
-        values = new int[FIELD_COUNT * counts.getCountersCount()];
+        if (values.length != FIELD_COUNT * counts.getCountersCount()) {
+            values = new int[FIELD_COUNT * counts.getCountersCount()];
+        }
         int index = 0;
         for (IncidentCounter counter : counts.getCountersList()) {
             values[index++] = counter.getMetricId();

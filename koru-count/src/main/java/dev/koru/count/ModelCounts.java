@@ -47,6 +47,8 @@ public final class ModelCounts {
     /** By metric id. Empty unless a rollout of this model has critical events. */
     private Map<Integer, EventTimes> eventTimes = Map.of();
 
+    private final RolloutEventCounts rolloutEvents = new RolloutEventCounts();
+
     /** By metric id. Only a controller has any. */
     private @Nullable UnstoredEvents[] unstoredEvents = NO_UNSTORED_EVENTS;
 
@@ -111,6 +113,11 @@ public final class ModelCounts {
     /** Returns the number of raw and stale events that the partition has stored. */
     public long getTotalCount(int metricId) {
         return getValue(metricId, RAW_COUNT) + getStaleCount(metricId);
+    }
+
+    /** Returns the stored events of a critical metric that robots have attributed to the candidate of {@code rolloutId}. */
+    public CountUpdate.RolloutEvents getRolloutEvents(int metricId, long rolloutId) {
+        return rolloutEvents.getEvents(metricId, rolloutId);
     }
 
     /** Returns the raw events that {@link #getTotalCount} lacks, of the robots whose latest event occurred in the closed interval. */
@@ -179,6 +186,7 @@ public final class ModelCounts {
         published = false;
         values = new long[0];
         eventTimes = Map.of();
+        rolloutEvents.clear();
         Arrays.fill(robotCounts, 0);
         storedReportingCount = 0;
         storedWorkingCount = 0;
@@ -211,10 +219,15 @@ public final class ModelCounts {
         values[offset + STALE_COUNT] += count;
     }
 
+    void addRolloutEvents(int metricId, long rolloutId, long count, boolean ambiguous) {
+        markMetricChanged(metricId);
+        rolloutEvents.addEvents(metricId, rolloutId, count, ambiguous);
+    }
+
     /** Frees the event times of the metrics that are no longer critical, here and on the controllers. */
     void removeUnusedEventTimes() {
         for (int metricId : List.copyOf(eventTimes.keySet())) {
-            if (fleet.criticalMetrics.getEntryLimit(modelId, metricId, Long.MIN_VALUE) == 0) {
+            if (!fleet.criticalMetrics.isCritical(modelId, metricId)) {
                 eventTimes.remove(metricId);
                 markMetricChanged(metricId);
             }
@@ -299,6 +312,7 @@ public final class ModelCounts {
                 for (IncidentKind kind : IncidentKind.STORED) {
                     incidents.addKindCounts(getCount(metricId, kind));
                 }
+                rolloutEvents.writeRow(incidents);
                 EventTimes times = eventTimes.get(metricId);
                 if (times != null) {
                     times.writeRow(incidents, sinceVersion);
@@ -344,6 +358,7 @@ public final class ModelCounts {
         values[offset + FLOODING_ROBOT_COUNT] = row.getFloodingRobotCount();
         values[offset + FLOOD_END_MILLIS] = fleet.getTimeMillis() + Debounce.MAX_MILLIS;
         values[offset + VERSION] = version;
+        rolloutEvents.applyRow(row);
         if (row.getRetainedTimeCount() > 0) {
             reserveEventTimes(row.getMetricId()).applyRow(row, clockOffsetMillis, version);
         } else if (!eventTimes.isEmpty()) {

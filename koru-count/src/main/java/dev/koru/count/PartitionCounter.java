@@ -5,6 +5,7 @@ import dev.koru.count.proto.CountUpdate;
 import dev.koru.count.proto.CounterSnapshot;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.report.RobotLimits;
+import dev.koru.protocol.wire.Attribution;
 import dev.koru.protocol.wire.CriticalMetric;
 import dev.koru.protocol.wire.MetricDefinition;
 import java.util.HashMap;
@@ -36,6 +37,11 @@ public final class PartitionCounter {
     /** A flag: the reports arrived long before this summary of them, so it does not show that the robot still reports. */
     public static final int DEFERRED = 8;
 
+    /** A flag: the reports span a switch. They show that the robot reports, and their events are stale ones of {@link #NO_MODEL_ID}. */
+    public static final int AMBIGUOUS = 16;
+
+    public static final long NO_MODEL_ID = 0;
+
     /** The counter of a failure metric's attempts has the metric's name and this suffix. */
     public static final String ATTEMPTS_SUFFIX = "_attempts";
 
@@ -61,6 +67,7 @@ public final class PartitionCounter {
     private @Nullable TrackedRobot summaryRobot;
     private long summaryModelId;
     private long summaryEndMillis;
+    private boolean summaryAmbiguous;
 
     /**
      * Parses the serialized result of {@link #createSnapshot}, or a snapshot of 1197fe1, of which it keeps the inventory
@@ -103,7 +110,7 @@ public final class PartitionCounter {
      * Counts one summary, of any age and in any order. Several events of a metric in it are one incident.
      *
      * @param endMillis the end of the interval that the summary covers
-     * @param flags any of {@link #CRASHED}, {@link #STOPPED}, {@link #UNCLEAN_RESTART} and {@link #DEFERRED}
+     * @param flags any of {@link #CRASHED}, {@link #STOPPED}, {@link #UNCLEAN_RESTART}, {@link #DEFERRED} and {@link #AMBIGUOUS}
      * @return false if the summary was ignored because its robot is unknown
      */
     public boolean addSummary(
@@ -126,6 +133,7 @@ public final class PartitionCounter {
         advanceTime(endMillis);
         summaryModelId = modelId;
         summaryEndMillis = endMillis;
+        summaryAmbiguous = (flags & AMBIGUOUS) != 0;
         addEvents(robot, BuiltInMetrics.TAKEOVER, takeoverCount);
         addEvents(robot, BuiltInMetrics.STUCK, stuckCount);
         addEvents(robot, BuiltInMetrics.SAFETY_STOP, safetyStopCount);
@@ -138,7 +146,7 @@ public final class PartitionCounter {
             addSums(robot, BuiltInMetrics.THROUGHPUT, Math.max(0, pickAttemptCount - pickFailureCount), 0);
         }
         addWork(robot, intervalMillis, workingMillis);
-        updateRobotState(robot, workingMillis > 0, flags);
+        updateRobotState(robot, workingMillis > 0, flags & ~AMBIGUOUS);
         return true;
     }
 
@@ -229,6 +237,18 @@ public final class PartitionCounter {
     /** See {@link EventCounter#addStaleEvents}. */
     public void addStaleEvents(int cohortId, int metricId, long occurredMillis, long modelId, long count) {
         events.addStaleEvents(cohortId, metricId, occurredMillis, modelId, count);
+    }
+
+    /** Counts raw events on {@code modelId} for the rollout of {@code attribution} as well, if their metric is critical there. */
+    public void addRolloutEvents(int cohortId, long modelId, Attribution attribution, int metricId, long count) {
+        long candidateModelId = attribution.getAmbiguous() ? attribution.getCandidateModelId() : modelId;
+        if (counts.criticalMetrics.isCritical(candidateModelId, metricId)) {
+            events.findCohort(cohortId)
+                    .ifPresent(cohort -> cohort.counts
+                            .reserveModel(candidateModelId)
+                            .addRolloutEvents(
+                                    metricId, attribution.getCandidateRolloutId(), count, attribution.getAmbiguous()));
+        }
     }
 
     /** Declares that every summary that reached a gateway by {@code newWatermarkMillis} has been added. */
@@ -345,14 +365,16 @@ public final class PartitionCounter {
     }
 
     private void addEvents(TrackedRobot robot, int metricId, long count) {
-        if (count > 0 && !activations.hasAddedEvents(metricId)) {
+        if (count > 0 && summaryAmbiguous) {
+            robot.cohort.counts.addStaleEvents(metricId, NO_MODEL_ID, count, summaryEndMillis);
+        } else if (count > 0 && !activations.hasAddedEvents(metricId)) {
             events.countReportedEvents(robot, metricId, summaryModelId, summaryEndMillis, count);
         }
     }
 
     /** Sums are not kept by model, so an old summary must not add to them. */
     private void addSums(TrackedRobot robot, int metricId, double numerator, double denominator) {
-        if (isSummaryCurrent()) {
+        if (isSummaryCurrent() && !summaryAmbiguous) {
             robot.cohort.counts.getSums().addSums(metricId, numerator, denominator, counts.getTimeMillis());
         }
     }
@@ -379,7 +401,7 @@ public final class PartitionCounter {
                 BuiltInMetrics.WORKING_SHARE,
                 workingMillis * 0.001,
                 Math.max(intervalMillis, workingMillis) * 0.001);
-        if (workingMillis <= 0 || events.isStale(robot, summaryEndMillis)) {
+        if (workingMillis <= 0 || summaryAmbiguous || events.isStale(robot, summaryEndMillis)) {
             return;
         }
         CohortCounts cohort = robot.cohort.counts;

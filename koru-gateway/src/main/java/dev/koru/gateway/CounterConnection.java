@@ -27,11 +27,8 @@ import java.util.TreeMap;
  * latest counters replace its waiting ones, which loses no event. Runs on the event loop of its {@link CounterLink}.
  */
 final class CounterConnection implements ConnectionListener<ControllerResponse> {
-    /** At a round trip of 100 ms, this carries a summary of 40,000 robots each second. */
-    static final int WINDOW_COUNTER_COUNT = 4096;
-
     /** The gate decides between two batches. */
-    private static final int MAX_BATCH_COUNTER_COUNT = 512;
+    private static final int MAX_BATCH_COUNTER_COUNT = 128;
 
     private static final long SILENCE_TIMEOUT_MILLIS = 5000;
 
@@ -101,7 +98,7 @@ final class CounterConnection implements ConnectionListener<ControllerResponse> 
             return;
         }
         boolean sent = false;
-        while (!waitingChanges.isEmpty() && sentCounterCount < WINDOW_COUNTER_COUNT) {
+        while (!waitingChanges.isEmpty() && sentCounterCount < link.getWindowSize()) {
             sendBatch(takeCounters());
             sent = true;
         }

@@ -9,6 +9,7 @@ import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.ActivationCounts;
 import dev.koru.protocol.wire.IncidentCounter;
 import dev.koru.protocol.wire.MetricDebounce;
+import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RobotCounters;
 import dev.koru.protocol.wire.Summary;
@@ -40,11 +41,11 @@ final class CounterForwarder {
 
     /** Returns {@code frame} as the partitions can read it. */
     ReportFrame forwardCounters(ReportFrame frame, long nowMillis) {
+        if (!isSupported()) {
+            return removeUnsupportedFields(frame);
+        }
         for (int index = 0; index < frame.getSummariesCount(); index++) {
             Summary summary = frame.getSummaries(index);
-            if (summary.hasActivationCounts() && !isSupported()) {
-                return removeCounts(frame);
-            }
             if (summary.getStopped()) {
                 reportingUntilMillis = Long.MIN_VALUE;
             } else if (summary.hasActivationCounts()
@@ -133,15 +134,19 @@ final class CounterForwarder {
                 new CounterLink.Change(counters.build(), shard.getView().getGeneration(), getPartitionId(), endMillis));
     }
 
-    /** A restore can lower the feature level. The partition then reads the summaries and raw reports. */
-    private static ReportFrame removeCounts(ReportFrame frame) {
-        return frame.toBuilder()
-                .clearSummaries()
-                .addAllSummaries(frame.getSummariesList().stream()
-                        .filter(summary -> !ActivationLimits.endsActivation(summary))
-                        .map(summary ->
-                                summary.toBuilder().clearActivationCounts().build())
-                        .toList())
-                .build();
+    /** Below feature level 7, the partitions read only the summaries' own counts and model ids. */
+    private static ReportFrame removeUnsupportedFields(ReportFrame frame) {
+        if (frame.getSummariesList().stream()
+                        .noneMatch(summary -> summary.hasActivationCounts() || summary.hasAttribution())
+                && frame.getBlocksList().stream().noneMatch(ReportBlock::hasAttribution)) {
+            return frame;
+        }
+        ReportFrame.Builder supported = frame.toBuilder().clearSummaries();
+        frame.getSummariesList().stream()
+                .filter(summary -> !ActivationLimits.endsActivation(summary))
+                .forEach(summary -> supported.addSummaries(
+                        summary.toBuilder().clearActivationCounts().clearAttribution()));
+        supported.getBlocksBuilderList().forEach(ReportBlock.Builder::clearAttribution);
+        return supported.build();
     }
 }

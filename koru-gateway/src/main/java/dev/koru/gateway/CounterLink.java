@@ -28,6 +28,9 @@ import java.util.stream.Collectors;
 final class CounterLink {
     private static final Duration HEARTBEAT_PERIOD = Duration.ofMillis(250);
 
+    /** The windows of all gateways together. A gate reads that many counters in about 50 ms, which bounds the delay of its order. */
+    static final int CLUSTER_WINDOW_SIZE = 32_768;
+
     /** A robot's counters, whose reports ended at {@code endMillis}. */
     record Change(RobotCounters counters, long generation, int partitionId, long endMillis) {}
 
@@ -39,6 +42,7 @@ final class CounterLink {
     private final AtomicBoolean sendScheduled = new AtomicBoolean();
     private volatile FleetView view = FleetView.EMPTY;
     private volatile CountedMetrics metrics = new CountedMetrics(List.of());
+    private volatile int windowSize = CLUSTER_WINDOW_SIZE;
     private long nextGaugeMillis = Long.MIN_VALUE;
 
     /** {@code shards} must be complete before {@link #start}. */
@@ -60,12 +64,18 @@ final class CounterLink {
                         .equals(view.getClusterView().settings().getMetricsList())) {
             metrics = new CountedMetrics(settings.getMetricsList());
         }
+        windowSize = (int) Math.ceil(next.getGatewayShare(CLUSTER_WINDOW_SIZE));
         view = next;
     }
 
     /** Thread-safe. */
     CountedMetrics getMetrics() {
         return metrics;
+    }
+
+    /** Returns how many counters may await the receipt of one replica. */
+    int getWindowSize() {
+        return windowSize;
     }
 
     long getGeneration() {

@@ -13,6 +13,8 @@ import dev.koru.protocol.wire.ConfirmationResponse;
 import dev.koru.protocol.wire.ControllerHeartbeat;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.ControllerResponse;
+import dev.koru.protocol.wire.CounterBatch;
+import dev.koru.protocol.wire.CounterReceipt;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.FleetTable;
@@ -79,6 +81,9 @@ final class GatewayFixture {
     final List<ControllerRequest> controllerRequests = new ArrayList<>();
     final List<IngestRequest> ingestRequests = new ArrayList<>();
     List<Integer> unavailablePartitionIds = List.of();
+    final List<CounterBatch> counterBatches = new ArrayList<>();
+    CounterReceipt counterReceipt = CounterReceipt.getDefaultInstance();
+    boolean answersCounters = true;
     boolean hasMajority = true;
     boolean gateReachable = true;
     boolean bulkLaneStopped;
@@ -86,6 +91,8 @@ final class GatewayFixture {
 
     final SimulatedMachine gatewayMachine = simulation.addMachine("gateway");
     private Connection<ControllerResponse> subscriber;
+    private Connection<ControllerResponse> counterConnection;
+    private int unansweredBatchCount;
     private ViewUpdate view = ViewUpdate.getDefaultInstance();
 
     GatewayFixture() {
@@ -93,9 +100,8 @@ final class GatewayFixture {
         List<EventLoop> eventLoops = List.of(server.createEventLoop("server"));
         publishView(true);
         server.getNetwork().listen(Services.CONTROLLER, eventLoops, connection -> {
-            subscriber = connection;
             connection.send(ControllerResponse.newBuilder().setViewUpdate(view).build());
-            return createListener(this::handleControllerRequest);
+            return createListener(request -> handleControllerRequest(connection, request));
         });
         server.getNetwork()
                 .listen(
@@ -208,6 +214,14 @@ final class GatewayFixture {
                 .build());
     }
 
+    void answerCounterBatches() {
+        for (; unansweredBatchCount > 0; unansweredBatchCount--) {
+            counterConnection.send(ControllerResponse.newBuilder()
+                    .setCounterReceipt(counterReceipt)
+                    .build());
+        }
+    }
+
     void sendLeaderHeartbeat() {
         subscriber.send(ControllerResponse.newBuilder()
                 .setHeartbeat(ControllerHeartbeat.newBuilder().setLeader(true))
@@ -252,7 +266,17 @@ final class GatewayFixture {
         return Stamp.newBuilder().setGeneration(1).setEpoch(1).setIndex(index).build();
     }
 
-    private void handleControllerRequest(ControllerRequest request) {
+    private void handleControllerRequest(Connection<ControllerResponse> connection, ControllerRequest request) {
+        if (request.hasCounterBatch()) {
+            counterConnection = connection;
+            counterBatches.add(request.getCounterBatch());
+            unansweredBatchCount++;
+            if (answersCounters) {
+                answerCounterBatches();
+            }
+            return;
+        }
+        subscriber = connection;
         controllerRequests.add(request);
         if (request.hasConfirmationRequest() && hasMajority) {
             confirmRound(request.getConfirmationRequest().getRequestId());

@@ -48,8 +48,8 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
         void onStatus(RobotStatus status);
 
-        /** {@code digest} is null if no model runs. {@code granted} is false for a revert. */
-        void onModelChanged(@Nullable String digest, boolean granted);
+        /** {@code digest} is null if no model runs. {@code granted} is false for a revert. With {@code betweenReports}, no report spans the change. */
+        void onModelChanged(@Nullable String digest, boolean granted, boolean betweenReports);
 
         /** {@code signal} has a model and one flag, and its origin and age if it is from an earlier run. */
         void onSignal(Summary.Builder signal);
@@ -124,6 +124,10 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
     public void recordUndeliveredSignals(List<Summary> signals) {
         state.recordUndeliveredSignals(signals, eventLoop.getTimeMillis());
+    }
+
+    public DesiredState getDesiredState() {
+        return planner.getDirective().getDesired();
     }
 
     public AgentState getState() {
@@ -255,7 +259,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
     @Override
     public void onSwitchStarted(String digest) {
-        listener.onModelChanged(digest, lease != null);
+        listener.onModelChanged(digest, lease != null, true);
     }
 
     @Override
@@ -409,7 +413,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     private void setRunningDigest(@Nullable String digest) {
         monitor.setRunningDigest(digest);
         planner.onModelRunning(digest);
-        listener.onModelChanged(digest, lease != null);
+        listener.onModelChanged(digest, lease != null, false);
         if (stopped || digest == null) {
             state.clearRunningModel();
         } else {

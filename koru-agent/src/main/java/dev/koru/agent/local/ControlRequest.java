@@ -137,6 +137,8 @@ public sealed interface ControlRequest {
      *
      * @param confirm requests a {@link ControlResponse.Saved}
      * @param clockMillis the end of the interval on the clock of {@link Identify}. Without it, the interval ends now
+     * @param digest the model that runs at the end of the interval
+     * @param runningMillis for how long {@code digest} has run, if it has replaced another model in this process
      */
     record Report(
             Integer intervalMillis,
@@ -148,6 +150,8 @@ public sealed interface ControlRequest {
             int pickAttemptCount,
             boolean confirm,
             @Nullable Long clockMillis,
+            @Nullable String digest,
+            @Nullable Long runningMillis,
             @Nullable JsonNode counters,
             @Nullable JsonNode values,
 
@@ -155,7 +159,20 @@ public sealed interface ControlRequest {
             Map<String, JsonNode> otherFields)
             implements ControlRequest {
         public Report {
+            Validation.requireRange("running_millis", runningMillis, 0, 1L << 53);
             Validation.requireRange("clock_millis", clockMillis, 0, 1L << 53);
+        }
+
+        /** Returns null if {@code digest} is absent or invalid, and passes the latter's reason to {@code onOmitted}. */
+        @Nullable
+        String findDigest(Consumer<String> onOmitted) {
+            try {
+                checkDigest(digest);
+                return digest;
+            } catch (IllegalArgumentException e) {
+                onOmitted.accept(String.valueOf(e.getMessage()));
+                return null;
+            }
         }
 
         /** Omits each invalid metric and unknown field, and passes the reason to {@code onOmitted}. */

@@ -32,8 +32,8 @@ public sealed interface ControlResponse {
     /** Orders the control process to stop the robot. */
     record SafeStop(String reason) implements ControlResponse {}
 
-    /** Answers {@link ControlRequest.Identify}, and so tells the client that its reports may have a time. */
-    record Identified() implements ControlResponse {}
+    /** Answers {@link ControlRequest.Identify}, and so tells the client that its reports may have a time and a digest. */
+    record Identified(boolean acceptsDigests) implements ControlResponse {}
 
     /** The first {@code reportCount} reports of this connection that requested a confirmation are fsynced. */
     record Saved(long reportCount) implements ControlResponse {}

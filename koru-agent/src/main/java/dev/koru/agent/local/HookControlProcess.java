@@ -83,6 +83,12 @@ public final class HookControlProcess extends LocalControlProcess {
     /** Reports have the previous agent's model, until its orphans exit by themselves or this agent's first switch ends. */
     private boolean previousRevertRunning;
 
+    /** The model that the robot last certainly ran. Null before the first switch. */
+    private @Nullable String certainDigest;
+
+    /** A hook or the watchdog has since begun to activate another model. */
+    private boolean modelAmbiguous;
+
     private @Nullable Listener listener;
     private ModelAssignment assignment = ModelAssignment.NONE;
     private @Nullable String selectedDigest;
@@ -129,9 +135,10 @@ public final class HookControlProcess extends LocalControlProcess {
         retryTimer = new DeadlineTimer(eventLoop, this::retryFallback);
         watchdogTimer = new DeadlineTimer(eventLoop, this::followAssignment);
         preloadTimer = new DeadlineTimer(eventLoop, this::repeatPreload);
-        restartDetector = new RestartDetector(
-                eventLoop,
-                () -> Objects.requireNonNull(listener).onSwitchStarted(Objects.requireNonNull(selectedDigest)));
+        restartDetector = new RestartDetector(eventLoop, () -> {
+            recordCertainModel();
+            Objects.requireNonNull(listener).onSwitchStarted(Objects.requireNonNull(selectedDigest));
+        });
         preloadTimeout =
                 Collections.max(List.of(loadTimeout, hookRunner.getHooks().resolveTimeout()));
     }
@@ -209,7 +216,14 @@ public final class HookControlProcess extends LocalControlProcess {
     @Override
     void submitReport(SocketClient client, int intervalMillis, boolean confirm, Runnable submission) {
         detectEndOfPreviousRevert();
+        // After a freeze of the agent, the waiting reports can precede the timer that notices the watchdog's revert.
+        modelAmbiguous |= watchdog.isArmed() && eventLoop.getTimeMillis() >= watchdog.getDeadlineMillis();
         restartDetector.submitReport(client, intervalMillis, confirm, submission);
+    }
+
+    @Override
+    public boolean isModelAmbiguous() {
+        return modelAmbiguous || previousRevertRunning;
     }
 
     @Override
@@ -314,6 +328,7 @@ public final class HookControlProcess extends LocalControlProcess {
         if (granted) {
             variables.put(DEADLINE_VARIABLE, Long.toString(grantDeadlineMillis));
         }
+        modelAmbiguous |= certainDigest == null ? granted : !digest.equals(certainDigest);
         restartDetector.startDetection();
         startHook(hookRunner.getHooks().activate(), variables, exitCode -> {
             if (granted && exitCode == DECLINED_EXIT_CODE) {
@@ -418,7 +433,13 @@ public final class HookControlProcess extends LocalControlProcess {
         followAssignment();
     }
 
+    private void recordCertainModel() {
+        certainDigest = selectedDigest;
+        modelAmbiguous = false;
+    }
+
     private void completeSwitch() {
+        recordCertainModel();
         fallbackProblem = null;
         previousRevertRunning = false;
         switchPending = false;
@@ -562,6 +583,7 @@ public final class HookControlProcess extends LocalControlProcess {
         if (eventLoop.getTimeMillis() + CLOCK_RESOLUTION_MILLIS < previousDeadlineMillis) {
             return armed;
         }
+        modelAmbiguous |= !Objects.equals(certainDigest, assignment.fallbackDigest());
         watchdog.cancelRevert();
         forgetRunningModel();
         return writeWatchdogDeadline();

@@ -52,6 +52,11 @@ public abstract sealed class LocalControlProcess implements ControlProcess
         reportDeadlineMillis = eventLoop.getTimeMillis() + report.intervalMillis() + REPORT_TIMEOUT_MILLIS;
     }
 
+    /** Returns true if the robot may run either of two models, and nothing has shown which. */
+    public boolean isModelAmbiguous() {
+        return false;
+    }
+
     /** Runs the {@code submission} of a report once its model is known. The order of all reports is kept. */
     void submitReport(SocketClient client, int intervalMillis, boolean confirm, Runnable submission) {
         submission.run();

@@ -1,6 +1,7 @@
 package dev.koru.agent.local;
 
 import dev.koru.agent.Agent;
+import dev.koru.agent.report.ReportContext;
 import dev.koru.api.json.Json;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.RobotStatus;
@@ -30,6 +31,7 @@ public final class RequestDispatcher {
     private final Map<SocketClient, ReportConfirmer> confirmers = new LinkedHashMap<>();
     private final Map<SocketClient, ControlRequest.GapId> nextGapIds = new HashMap<>();
     private final Map<SocketClient, ClientNumbering> numberings = new HashMap<>();
+    private final Map<SocketClient, Long> lastReportEndsMillis = new HashMap<>();
     private long durableSequence;
     private boolean shuttingDown;
     private String omission = "";
@@ -71,6 +73,7 @@ public final class RequestDispatcher {
         confirmers.remove(client);
         nextGapIds.remove(client);
         numberings.remove(client);
+        lastReportEndsMillis.remove(client);
         reportClock.removeClient(client);
     }
 
@@ -82,7 +85,7 @@ public final class RequestDispatcher {
         } else if (request instanceof ControlRequest.Identify identify) {
             numberings.put(client, new ClientNumbering(identify.clientId(), identify.offset()));
             reportClock.recordClientTime(client, identify.clockMillis());
-            client.send(new ControlResponse.Identified());
+            client.send(new ControlResponse.Identified(true));
         } else if (request instanceof ControlRequest.GapId gapId) {
             nextGapIds.put(client, gapId);
         } else if (request instanceof ControlRequest.Gap gap) {
@@ -125,9 +128,17 @@ public final class RequestDispatcher {
         } else {
             control.onReport(healthReport);
             long endMillis = reportClock.findEndMillis(client, report, burstLineCount);
+            long startMillis = Math.max(
+                    endMillis - healthReport.intervalMillis(),
+                    lastReportEndsMillis.getOrDefault(client, Long.MIN_VALUE));
+            lastReportEndsMillis.put(client, endMillis);
+            String digest = report.findDigest(this::recordOmission);
+            Long switchMillis = report.runningMillis() == null ? null : endMillis - report.runningMillis();
             control.submitReport(client, healthReport.intervalMillis(), report.confirm(), () -> {
                 receipt.run();
-                agent.submitReport(healthReport, endMillis);
+                agent.submitReport(
+                        healthReport,
+                        new ReportContext(startMillis, endMillis, digest, switchMillis, control.isModelAmbiguous()));
                 confirmation.run();
             });
         }

@@ -1,10 +1,12 @@
 package dev.koru.agent.report;
 
+import dev.koru.count.Debounce;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.MetricSummaryReader;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.ActivationCounts;
+import dev.koru.protocol.wire.Attribution;
 import dev.koru.protocol.wire.MetricDebounce;
 import dev.koru.protocol.wire.Summary;
 import dev.koru.runtime.EventLoop;
@@ -41,6 +43,7 @@ public final class ActivationCounter {
     private long reportCount;
     private long workingMillis;
     private long modelId;
+    private long candidateRolloutId;
     private int siteId;
     private long lastEndMillis;
     private long acknowledgedReportCount;
@@ -81,9 +84,21 @@ public final class ActivationCounter {
         }
     }
 
+    int getDebounceMillis(int metricId) {
+        MetricCounter counter = countersById.get(metricId);
+        return counter == null ? Debounce.MAX_MILLIS : counter.getDebounceMillis();
+    }
+
+    int getDebounceMillis(String counterName) {
+        return getDebounceMillis(customIdsByName.getOrDefault(counterName, -1));
+    }
+
     /** Passes on the next summary of this boot, which must cover reports. */
     void addSummary(Summary.Builder summary, long endMillis) {
-        boolean counts = supported && !countersById.isEmpty() && eventLoop.getTimeMillis() < offlineDeadlineMillis;
+        boolean counts = supported
+                && !countersById.isEmpty()
+                && !summary.getAttribution().getAmbiguous()
+                && eventLoop.getTimeMillis() < offlineDeadlineMillis;
         if (!counts || !continuesActivation(summary)) {
             endActivation();
         }
@@ -94,6 +109,7 @@ public final class ActivationCounter {
         if (reportCount == 0) {
             firstReportSequence = summary.getFirstReportSequence();
             modelId = summary.getModelId();
+            candidateRolloutId = summary.getAttribution().getCandidateRolloutId();
             siteId = summary.getSiteId();
         }
         reportCount += summary.getReportCount();
@@ -116,7 +132,11 @@ public final class ActivationCounter {
         }
         if (supported && mayLoseCounts()) {
             output.accept(
-                    Summary.newBuilder().setSiteId(siteId).setModelId(modelId).setActivationCounts(createCounts()),
+                    Summary.newBuilder()
+                            .setSiteId(siteId)
+                            .setModelId(modelId)
+                            .setAttribution(Attribution.newBuilder().setCandidateRolloutId(candidateRolloutId))
+                            .setActivationCounts(createCounts()),
                     lastEndMillis);
         }
         reportCount = 0;
@@ -130,6 +150,7 @@ public final class ActivationCounter {
     private boolean continuesActivation(Summary.Builder summary) {
         return summary.getFirstReportSequence() == firstReportSequence + reportCount
                 && summary.getModelId() == modelId
+                && summary.getAttribution().getCandidateRolloutId() == candidateRolloutId
                 && summary.getSiteId() == siteId
                 && countersById.values().stream().noneMatch(MetricCounter::isFull);
     }

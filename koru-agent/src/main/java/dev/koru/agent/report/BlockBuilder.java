@@ -7,6 +7,7 @@ import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.ReportCodec;
 import dev.koru.protocol.report.RobotLimits;
+import dev.koru.protocol.wire.Attribution;
 import java.io.ByteArrayOutputStream;
 
 /** Numbers the reports of one boot and encodes them into blocks of one site and model. */
@@ -55,17 +56,18 @@ final class BlockBuilder {
                         && names.hasNamesOf(report));
     }
 
-    SpoolBlock sealBlock(SpoolBlock.Site site, long modelId) {
+    SpoolBlock sealBlock(SpoolBlock.Site site, ReportSource source) {
         SpoolBlock block = new SpoolBlock(
                 bootId,
                 firstSequence,
                 reportCount,
                 site,
-                modelId,
+                source.modelId(),
                 endMillis,
                 durationMillis,
                 UnsafeByteOperations.unsafeWrap(encodedReports.toByteArray()),
-                encodedReports.size() == 0 ? ByteString.EMPTY : names.encoded());
+                encodedReports.size() == 0 ? ByteString.EMPTY : names.encoded(),
+                encodedReports.size() == 0 ? Attribution.getDefaultInstance() : source.attribution());
         firstSequence += reportCount;
         reportCount = 0;
         durationMillis = 0;

@@ -22,6 +22,10 @@ final class MetricCounter {
         this.metricId = metricId;
     }
 
+    int getDebounceMillis() {
+        return debounceMillis;
+    }
+
     void setDebounceMillis(int newDebounceMillis) {
         debounceMillis = newDebounceMillis;
     }

@@ -7,19 +7,19 @@ import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.MetricReading;
 import dev.koru.protocol.report.MetricSummaryWriter;
 import dev.koru.protocol.report.RobotLimits;
+import dev.koru.protocol.wire.Attribution;
 import dev.koru.protocol.wire.Summary;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /**
  * Folds reports into summaries and blocks. A summary closes when it covers the summary period, when the model or the site
- * changes, and at once when a metric has its first event for 10 s: a rare event is evidence that should not wait, while
+ * changes, and at once when a metric has its first event for 10 s, or for its debounce time down to 1 s: a rare event is evidence that should not wait, while
  * a storm adds few summaries in 10 s. Confined to the agent's event loop.
  */
 public final class ReportCollector {
@@ -50,7 +50,7 @@ public final class ReportCollector {
     private final long[] lastEventMillis = new long[EVENT_KIND_COUNT];
     private MetricSummaryWriter metricWriter;
     private SpoolBlock.Site site = SpoolBlock.Site.UNKNOWN;
-    private long modelId;
+    private ReportSource source = ReportSource.ofModel(0);
     private int cohortId;
     private long lastReportMillis;
     private boolean summaryOpen;
@@ -74,15 +74,8 @@ public final class ReportCollector {
         Arrays.fill(lastEventMillis, eventLoop.getTimeMillis() - QUIET_PERIOD_MILLIS);
     }
 
-    /** Adds a report under {@code reportModelId}, or under the running model if that is empty. */
-    public void addReport(HealthReport report, long endMillis, OptionalLong reportModelId) {
-        long runningModelId = modelId;
-        setModel(reportModelId.orElse(runningModelId), false);
-        addReport(report, endMillis);
-        setModel(runningModelId, false);
-    }
-
-    public void addReport(HealthReport report, long endMillis) {
+    public void addReport(HealthReport report, long endMillis, ReportSource reportSource) {
+        setSource(reportSource);
         if (summary.getIntervalMillis() + report.intervalMillis() > RobotLimits.MAX_INTERVAL_MILLIS) {
             closeSummary();
         }
@@ -148,7 +141,7 @@ public final class ReportCollector {
                         offset + 1,
                         reportCount,
                         site,
-                        modelId,
+                        source.modelId(),
                         eventLoop.getTimeMillis(),
                         0,
                         ByteString.EMPTY,
@@ -175,12 +168,11 @@ public final class ReportCollector {
      * Keeps the time of the next frame, so that a decision does not synchronize the frames of the fleet. If {@code urgent},
      * the first report gets a frame of its own, because the gate times its looks from the first exposure.
      */
-    public void setModel(long newModelId, boolean urgent) {
-        if (newModelId != modelId) {
+    public void setModel(ReportSource runningSource, boolean urgent) {
+        if (runningSource.modelId() != source.modelId()) {
             nextReportUrgent = urgent;
-            queueSummary();
-            modelId = newModelId;
         }
+        setSource(runningSource);
     }
 
     public void setSite(SpoolBlock.Site newSite) {
@@ -210,6 +202,13 @@ public final class ReportCollector {
         unsentIntervalMillis = 0;
         queueSummary();
         sender.flush();
+    }
+
+    private void setSource(ReportSource newSource) {
+        if (!newSource.equals(source)) {
+            queueSummary();
+            source = newSource;
+        }
     }
 
     private void queueSummary() {
@@ -245,7 +244,10 @@ public final class ReportCollector {
 
     private void sendSummary(Summary.Builder finished, MetricSummaryWriter writer, long endMillis) {
         writer.drainInto(finished);
-        activationCounter.addSummary(finished.setSiteId(site.id()).setModelId(modelId), endMillis);
+        if (!source.attribution().equals(Attribution.getDefaultInstance())) {
+            finished.setAttribution(source.attribution());
+        }
+        activationCounter.addSummary(finished.setSiteId(site.id()).setModelId(source.modelId()), endMillis);
     }
 
     /** Returns {@code report} without the merged readings. An event stays with its report, by which the cluster deduplicates it. */
@@ -272,7 +274,7 @@ public final class ReportCollector {
 
     private void sealBlock() {
         if (!blockBuilder.isEmpty()) {
-            spool.addBlock(blockBuilder.sealBlock(site, modelId));
+            spool.addBlock(blockBuilder.sealBlock(site, source));
         }
     }
 
@@ -294,23 +296,26 @@ public final class ReportCollector {
 
     /** Returns true if the report ends the quiet period of a metric. */
     private boolean recordEvents(HealthReport report) {
-        int[] counts = {report.stuckCount(), report.safetyStopCount(), report.takeoverCount(), report.pickFailureCount()
+        // By metric id.
+        int[] counts = {report.takeoverCount(), report.stuckCount(), report.safetyStopCount(), report.pickFailureCount()
         };
         boolean firstEvent = false;
         for (int index = 0; index < counts.length; index++) {
-            firstEvent |= counts[index] > 0 && recordEvent(index);
+            firstEvent |= counts[index] > 0 && recordEvent(index, activationCounter.getDebounceMillis(index));
         }
         for (MetricReading reading : report.readings()) {
             firstEvent |= reading.isCounter()
                     && reading.value() > 0
                     && recordEvent(
-                            counts.length + Math.floorMod(reading.name().hashCode(), EVENT_KIND_COUNT - counts.length));
+                            counts.length + Math.floorMod(reading.name().hashCode(), EVENT_KIND_COUNT - counts.length),
+                            activationCounter.getDebounceMillis(reading.name()));
         }
         return firstEvent;
     }
 
-    private boolean recordEvent(int kindIndex) {
-        boolean firstEvent = lastReportMillis - lastEventMillis[kindIndex] >= QUIET_PERIOD_MILLIS;
+    private boolean recordEvent(int kindIndex, int debounceMillis) {
+        int quietMillis = Math.max(RobotLimits.SUMMARY_PERIOD_MILLIS, Math.min(QUIET_PERIOD_MILLIS, debounceMillis));
+        boolean firstEvent = lastReportMillis - lastEventMillis[kindIndex] >= quietMillis;
         lastEventMillis[kindIndex] = lastReportMillis;
         return firstEvent;
     }

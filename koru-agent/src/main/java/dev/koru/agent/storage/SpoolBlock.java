@@ -3,6 +3,7 @@ package dev.koru.agent.storage;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.koru.protocol.report.RobotLimits;
+import dev.koru.protocol.wire.Attribution;
 import dev.koru.protocol.wire.ReportBlock;
 
 /**
@@ -22,7 +23,32 @@ public record SpoolBlock(
         long endMillis,
         long durationMillis,
         ByteString reports,
-        ByteString metricNames) {
+        ByteString metricNames,
+        Attribution attribution) {
+    /** Creates a block without an attribution. */
+    public SpoolBlock(
+            long bootId,
+            long firstSequence,
+            int reportCount,
+            Site site,
+            long modelId,
+            long endMillis,
+            long durationMillis,
+            ByteString reports,
+            ByteString metricNames) {
+        this(
+                bootId,
+                firstSequence,
+                reportCount,
+                site,
+                modelId,
+                endMillis,
+                durationMillis,
+                reports,
+                metricNames,
+                Attribution.getDefaultInstance());
+    }
+
     /**
      * The site at which reports were made.
      *
@@ -53,7 +79,8 @@ public record SpoolBlock(
                 record.getEndEpochMillis(),
                 record.getDurationMillis(),
                 block.getReports(),
-                block.getMetricNames());
+                block.getMetricNames(),
+                block.getAttribution());
     }
 
     SpoolRecord toRecord(long epochOffsetMillis) {
@@ -65,8 +92,11 @@ public record SpoolBlock(
     }
 
     public ReportBlock toWire(long nowMillis) {
-        return ReportBlock.newBuilder()
-                .setBootId(bootId)
+        ReportBlock.Builder block = ReportBlock.newBuilder();
+        if (!attribution.equals(Attribution.getDefaultInstance())) {
+            block.setAttribution(attribution);
+        }
+        return block.setBootId(bootId)
                 .setFirstSequence(firstSequence)
                 .setReportCount(reportCount)
                 .setSiteId(site.id())
@@ -122,7 +152,16 @@ public record SpoolBlock(
 
     SpoolBlock withEndMillis(long newEndMillis) {
         return new SpoolBlock(
-                bootId, firstSequence, reportCount, site, modelId, newEndMillis, durationMillis, reports, metricNames);
+                bootId,
+                firstSequence,
+                reportCount,
+                site,
+                modelId,
+                newEndMillis,
+                durationMillis,
+                reports,
+                metricNames,
+                attribution);
     }
 
     /** Sets the site, unless the block already has one. */
@@ -138,7 +177,8 @@ public record SpoolBlock(
                         endMillis,
                         durationMillis,
                         reports,
-                        metricNames);
+                        metricNames,
+                        attribution);
     }
 
     public boolean canMerge(SpoolBlock next) {
@@ -146,6 +186,7 @@ public record SpoolBlock(
                 || next.firstSequence != getEndSequence()
                 || !next.site.equals(site)
                 || next.modelId != modelId
+                || !next.attribution.equals(attribution)
                 || !next.metricNames.equals(metricNames)
                 || next.isGap() != isGap()) {
             return false;
@@ -175,6 +216,7 @@ public record SpoolBlock(
                 durationMillis + next.durationMillis,
                 // A flat copy needs half the heap of a rope of small pieces.
                 UnsafeByteOperations.unsafeWrap(reports.concat(next.reports).toByteArray()),
-                metricNames);
+                metricNames,
+                attribution);
     }
 }

@@ -153,7 +153,8 @@ class AgentDaemonTest {
         String identify = "{\"type\":\"identify\",\"client_id\":\"00000000000000ff\",\"offset\":0,\"clock_millis\":0}";
         try (SocketChannel second = connect()) {
             try (SocketChannel first = connect()) {
-                assertThat(exchangeLines(first, identify)).isEqualTo("{\"type\":\"identified\"}");
+                assertThat(exchangeLines(first, identify))
+                        .isEqualTo("{\"type\":\"identified\",\"accepts_digests\":true}");
                 second.write(StandardCharsets.UTF_8.encode(identify + "\n" + GAP + "505}\n"));
                 first.write(StandardCharsets.UTF_8.encode((REPORT + "1,\"confirm\":true}\n").repeat(500)));
             }

@@ -1,7 +1,6 @@
 package dev.koru.agent.daemon;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.agent.FakeCluster;
 import dev.koru.agent.control.ControlProcess;
@@ -36,8 +35,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Real hooks and watchdogs. The file {@code running} names the model that the robot runs, or {@code none}. */
 @EnabledOnOs(OS.LINUX)
@@ -164,8 +161,7 @@ class HookSwitchTest implements ControlProcess.Listener {
 
     /** The hook has started the old model, and watches it. */
     @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void reportsOfARestartedAgentHaveTheOldModelOnceTheWatchdogHasStartedIt() throws Exception {
+    void reportsOfARestartedAgentAreAmbiguousUntilTheRevertEnds() throws Exception {
         runModel("good");
         runCandidate("good");
         writeHook("activate", "switch; touch started; await release");
@@ -178,9 +174,9 @@ class HookSwitchTest implements ControlProcess.Listener {
 
         reportSocket.connectAndReport();
 
-        boolean hasCandidate = callOnLoop(control::isPreviousRevertRunning);
+        assertThat(callOnLoop(control::isModelAmbiguous)).isTrue();
         Files.createFile(directory.resolve("release"));
-        assertAll(() -> assertThat(hasCandidate).isFalse());
+        waitUntil(() -> !callOnLoop(control::isModelAmbiguous));
     }
 
     @Test
@@ -343,8 +339,7 @@ class HookSwitchTest implements ControlProcess.Listener {
 
     /** Until its confirmation, the program looks like an exit handler. */
     @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void firstReportOfAProgramThatAwaitsConfirmationsCountsForTheNewModel() throws Exception {
+    void firstReportOfAProgramThatAwaitsConfirmationsIsAmbiguous() throws Exception {
         SocketChannel previous = startReporter();
         startSlowSwitch("new", "switch; touch started; await release");
         ReportSocket.closeConnection(previous);
@@ -353,7 +348,7 @@ class HookSwitchTest implements ControlProcess.Listener {
         eventLoop.pauseClock(2500);
         waitUntil(() -> callOnLoop(reportSocket::getReportCount) == 3);
 
-        assertAll(() -> assertThat(events).contains("started new after report 2"));
+        assertThat(callOnLoop(control::isModelAmbiguous)).isTrue();
     }
 
     @Test
@@ -438,18 +433,19 @@ class HookSwitchTest implements ControlProcess.Listener {
         assertThat(events).noneMatch(event -> event.startsWith("started"));
     }
 
-    /** The hook has switched the model inside the running program, and watches it. The agent cannot see that yet. */
+    /** The hook has switched the model inside the running program, and watches it. */
     @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void reportsOfALastingConnectionChangeTheirModelDuringTheHook() throws Exception {
+    void reportsOfALastingConnectionAreAmbiguousDuringTheHook() throws Exception {
         reportDuringHook("switch; touch started; await release");
 
-        assertAll(() -> assertThat(events).contains("started new after report 2"));
+        assertThat(callOnLoop(control::isModelAmbiguous)).isTrue();
+        Files.createFile(directory.resolve("release"));
+        waitUntil(() -> !callOnLoop(control::isModelAmbiguous));
+        assertThat(readFile("running")).isEqualTo("new");
     }
 
     @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void reportsAfterTheRevertOfAFrozenAgentsWatchdogHaveTheOldModel() throws Exception {
+    void reportsAfterTheRevertOfAFrozenAgentsWatchdogAreAmbiguous() throws Exception {
         SocketChannel reporter = startReporter();
         runCandidate("good");
         writeHook("activate", "[[ ! -e reverted ]] || await release; switch; touch reverted");
@@ -462,7 +458,7 @@ class HookSwitchTest implements ControlProcess.Listener {
         ReportSocket.sendReport(reporter);
 
         assertThat(readFile("running")).isEqualTo("good");
-        assertAll(() -> assertThat(events).containsAnyOf("started good after report 2", "running good"));
+        assertThat(callOnLoop(control::isModelAmbiguous)).isTrue();
     }
 
     private void reportDuringHook(String hook) throws Exception {
@@ -477,6 +473,7 @@ class HookSwitchTest implements ControlProcess.Listener {
         reportSocket = new ReportSocket(directory, environment, eventLoop, control);
         SocketChannel reporter = reportSocket.connectAndReport();
         ReportSocket.sendReport(reporter);
+        assertThat(callOnLoop(control::isModelAmbiguous)).isFalse();
         return reporter;
     }
 

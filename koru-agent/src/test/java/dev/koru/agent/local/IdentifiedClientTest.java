@@ -1,9 +1,11 @@
 package dev.koru.agent.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.koru.agent.FakeCluster;
 import dev.koru.agent.SimulatedRobot;
+import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.SummaryId;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The gaps and report times of clients that send {@code identify}, across crashes and pauses of the agent. */
@@ -73,6 +76,22 @@ class IdentifiedClientTest {
         assertThat(gapFlags.size()).isEqualTo(client.sentCount + clients.get(1).sentCount);
         assertThat(gapFlags.values()).contains(true, false);
         assertThat(clients).allMatch(each -> each.confirmedCount == each.sentCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', false", "', \"running_millis\": 1000', true", "', \"running_millis\": 4900', false"})
+    void reportCountsUnderItsDigest(String furtherFields, boolean expectedAmbiguous) {
+        String digest = "d".repeat(64);
+        String line = "{\"type\": \"report\", \"working\": true, \"interval_millis\": 5000, \"digest\": \"%s\"%s}";
+
+        client.sendRequest(
+                ControlRequest.parse(line.formatted(digest, furtherFields).getBytes(StandardCharsets.UTF_8)));
+        cluster.runSeconds(3);
+
+        assertThat(cluster.listBlocks())
+                .extracting(
+                        ReportBlock::getModelId, block -> block.getAttribution().getAmbiguous())
+                .containsExactly(tuple(ModelDigests.toModelId(digest), expectedAmbiguous));
     }
 
     @Test

@@ -158,7 +158,7 @@ class ReportCollectorTest {
 
     private void submitReport(int intervalMillis, List<MetricReading> readings) {
         HealthReport report = new HealthReport(intervalMillis, true, 0, 0, 0, 0, 1).withReadings(readings);
-        collector.addReport(report, eventLoop.getTimeMillis());
+        collector.addReport(report, eventLoop.getTimeMillis(), ReportSource.ofModel(0));
         submissions.put(collector.getLastSequence(), new Submission(report, eventLoop.getTimeMillis()));
     }
 

@@ -26,6 +26,7 @@ public final class SavedRollouts {
                         Cohorts.unite(rolledBack, Rollouts.getMonitoredCohorts(state, rollout))),
                 state.getInventory().getCohortRobotCountsList(),
                 Cohorts.subtract(Rollouts.getTargetCohorts(rollout), Rollouts.getCohortsWithArms(rollout)),
-                MoveDestinations.findCohorts(state, rollout));
+                MoveDestinations.findCohorts(state, rollout),
+                rollout.getId());
     }
 }

@@ -4,6 +4,7 @@ import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.LineageTable;
 import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.ModelManifest;
@@ -174,6 +175,8 @@ public final class DesiredStates {
             }
             desired.setCandidate(rollout.getModel())
                     .setRolloutId(rollout.getId())
+                    .setCandidateUnpromoted(
+                            Rollouts.isActive(rollout) && FeatureLevels.supportsActivationCounts(state.getSettings()))
                     .setFrozen(participation.frozen);
         } else if (!desired.hasPrefetch()) {
             desired.setPrefetch(rollout.getModel());

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
 /** Counts one metric's raw events on the candidate that occurred before its promotion, however late they arrive. */
@@ -23,6 +24,7 @@ public final class CriticalEvents {
     private final RolloutContext context;
     private final GateSpec.CriticalEvent spec;
     private final String key;
+    private final AttributedEvents attributed;
     private CriticalEventsRecord record = CriticalEventsRecord.getDefaultInstance();
     private final BitSet changedCohorts = new BitSet();
 
@@ -32,12 +34,14 @@ public final class CriticalEvents {
     CriticalEvents(RolloutContext context, GateSpec.CriticalEvent spec) {
         this.context = context;
         this.spec = spec;
+        attributed = new AttributedEvents(context, spec.getMetric().getId());
         key = KEY_PREFIX + spec.getMetric().getId() + Records.ORIGIN_KEY_SUFFIX;
         changedCohorts.set(0, context.layout.getCohortCount());
     }
 
     void markChanged(int cohort) {
         changedCohorts.set(cohort);
+        attributed.markChanged(cohort);
     }
 
     /** Saves the events that have arrived. */
@@ -45,10 +49,7 @@ public final class CriticalEvents {
         CriticalEventsRecord next = addUnreadEvents(cohort -> true);
         unstoredCohorts.or(changedCohorts);
         changedCohorts.clear();
-        if (!next.equals(record)) {
-            record = next;
-            context.records.writeRecord(key, record);
-        }
+        saveRecord(next);
     }
 
     /**
@@ -82,16 +83,78 @@ public final class CriticalEvents {
         return findEvidence(events == null ? record : events.build());
     }
 
-    private Optional<Evidence> findEvidence(CriticalEventsRecord events) {
-        long eventCount = events.getEventCountsCount() == 0
-                ? 0
-                : events.getEventCountsMap().values().stream()
-                        .mapToLong(Long::longValue)
-                        .sum();
-        eventCount += context.assignments.getDestinationCohortIds().isEmpty() ? 0 : countDestinationEvents();
-        if (eventCount < spec.getCount()) {
+    /** Returns the cohorts with ambiguous events, if those could complete the count and no operator has advanced the rollout since. */
+    public int[] listAmbiguousCohorts() {
+        return hasUndecidedEvents(record.getOverriddenAmbiguousCount())
+                ? attributed.streamAmbiguousCohorts().toArray()
+                : new int[0];
+    }
+
+    /** Returns the evidence for a page about ambiguous events, and saves that it has been sent. The count must double for another one. */
+    public Optional<Evidence> takeAmbiguousEvidence() {
+        long pagedCount = record.getPagedAmbiguousCount();
+        long overriddenCount = record.getOverriddenAmbiguousCount();
+        if (!hasUndecidedEvents(pagedCount > overriddenCount ? 2 * pagedCount - 1 : overriddenCount)) {
             return Optional.empty();
         }
+        saveRecord(record.toBuilder()
+                .setPagedAmbiguousCount(attributed.countAmbiguousEvents())
+                .build());
+        Map<Integer, Long> counts = new TreeMap<>();
+        attributed.getEventsByCohort().forEach((cohort, events) -> counts.put(cohort, events.getAmbiguousCount()));
+        counts.values().removeIf(count -> count == 0);
+        return Optional.of(describeEvents(attributed.countAmbiguousEvents(), counts));
+    }
+
+    /** Call it when an operator ends a stage. */
+    public void overrideAmbiguousEvents() {
+        if (listAmbiguousCohorts().length > 0) {
+            saveRecord(record.toBuilder()
+                    .setOverriddenAmbiguousCount(attributed.countAmbiguousEvents())
+                    .build());
+        }
+    }
+
+    private boolean hasUndecidedEvents(long knownAmbiguousCount) {
+        long ambiguousCount = attributed.countAmbiguousEvents();
+        return ambiguousCount > knownAmbiguousCount
+                && sumCounts(mergeCounts(record)) + ambiguousCount >= spec.getCount();
+    }
+
+    private void saveRecord(CriticalEventsRecord next) {
+        if (!next.equals(record)) {
+            record = next;
+            context.records.writeRecord(key, record);
+        }
+    }
+
+    /** The dated events include the attributed ones, unless a clock has misdated those. Only the dated ones include posted incidents. */
+    private Map<Integer, Long> mergeCounts(CriticalEventsRecord dated) {
+        if (attributed.getEventsByCohort().isEmpty()) {
+            return dated.getEventCountsMap();
+        }
+        Map<Integer, Long> counts = new TreeMap<>(dated.getEventCountsMap());
+        attributed
+                .getEventsByCohort()
+                .forEach((cohort, events) -> counts.merge(cohort, events.getEventCount(), Math::max));
+        counts.values().removeIf(count -> count == 0);
+        return counts;
+    }
+
+    private long sumCounts(Map<Integer, Long> counts) {
+        return (counts.isEmpty()
+                        ? 0
+                        : counts.values().stream().mapToLong(Long::longValue).sum())
+                + (context.assignments.getDestinationCohortIds().isEmpty() ? 0 : countDestinationEvents());
+    }
+
+    private Optional<Evidence> findEvidence(CriticalEventsRecord dated) {
+        Map<Integer, Long> counts = mergeCounts(dated);
+        long eventCount = sumCounts(counts);
+        return eventCount < spec.getCount() ? Optional.empty() : Optional.of(describeEvents(eventCount, counts));
+    }
+
+    private Evidence describeEvents(long eventCount, Map<Integer, Long> counts) {
         Evidence.Builder evidence = Evidence.newBuilder()
                 .setScope(Scope.getDefaultInstance())
                 .setMetricId(spec.getMetric().getId())
@@ -100,13 +163,13 @@ public final class CriticalEvents {
                 .setHarmProgress(1)
                 .setCanary(Evidence.Arm.newBuilder().setEventCount(eventCount).setRawEventCount(eventCount))
                 .addNotes("The rollout stops at " + spec.getCount() + " such event(s).");
-        events.getEventCountsMap().entrySet().stream()
+        counts.entrySet().stream()
                 .sorted(Map.Entry.<Integer, Long>comparingByValue().reversed())
                 .limit(EvidenceBuilder.MAX_WORST_COUNT)
                 .forEach(entry -> evidence.addWorstCohorts(Evidence.Contribution.newBuilder()
                         .setScope(context.layout.describeScope(entry.getKey()))
                         .setEventCount(entry.getValue())));
-        return Optional.of(evidence.build());
+        return evidence.build();
     }
 
     public void restore(Set<String> changedKeys) {

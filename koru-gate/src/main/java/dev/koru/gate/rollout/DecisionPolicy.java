@@ -116,6 +116,7 @@ final class DecisionPolicy {
     GateStep forceAdvance(SavedRollout saved, Conditions conditions, long seed) {
         Decision decision = new Decision(context, evidence, conditions, seed);
         detectorSet.criticalEvents.forEach(CriticalEvents::readChangedCohorts);
+        detectorSet.criticalEvents.forEach(CriticalEvents::overrideAmbiguousEvents);
         adoptSavedStage(saved);
         leaveStage(decision);
         return decision.buildStep(saved.stepCount()).orElseThrow();
@@ -157,6 +158,15 @@ final class DecisionPolicy {
         for (CriticalEvents events : detectorSet.criticalEvents) {
             events.readChangedCohorts();
             events.findLeaderEvidence().ifPresent(found -> decision.rollBack(context.layout.getFleetScope(), found));
+            events.takeAmbiguousEvidence()
+                    .ifPresent(found -> decision.addNotice(
+                            GateStep.Notice.Kind.KIND_ALARM,
+                            Arrays.stream(events.listAmbiguousCohorts()),
+                            found,
+                            "Critical events occurred while robots switched models, so the candidate may have caused them. "
+                                    + (stage.isPromoted()
+                                            ? "Roll back if it did."
+                                            : "Advance with an override, or roll back.")));
         }
         grossHarm.runDueChecks(decision);
         canaryHarm.runDueChecks(decision);

@@ -112,6 +112,13 @@ public final class Holds {
                         .distinct()
                         .toArray());
         addCohortHold(
+                Kind.KIND_WARNING,
+                "An operator must decide, because critical events occurred while robots switched models",
+                detectorSet.criticalEvents.stream()
+                        .flatMapToInt(events -> IntStream.of(events.listAmbiguousCohorts()))
+                        .distinct()
+                        .toArray());
+        addCohortHold(
                 Kind.KIND_COHORT_LOST,
                 "Canary cohorts are silent while the rest of their sites report",
                 detectorSet.silenceRule.listUnexplainedLosses());

@@ -77,6 +77,7 @@ public final class Assignments {
     private final WarmUpTracker warmUps;
     private final BitSet changedCohorts = new BitSet();
     private BitSet destinationCohortIds = new BitSet();
+    private long rolloutId;
     private IntConsumer listener = cohort -> {};
 
     Assignments(Observations observations, Records records) {
@@ -85,6 +86,11 @@ public final class Assignments {
         this.records = records;
         warmUps = new WarmUpTracker(observations);
         states = layout.streamCohorts().mapToObj(cohort -> new State()).toArray(State[]::new);
+    }
+
+    /** See {@link SavedRollout#rolloutId}. */
+    public long getRolloutId() {
+        return rolloutId;
     }
 
     /** See {@link SavedRollout#destinationCohortIds}. */
@@ -251,6 +257,7 @@ public final class Assignments {
 
     public void restore(SavedRollout saved, Set<String> changedKeys) {
         destinationCohortIds = saved.destinationCohortIds();
+        rolloutId = saved.rolloutId();
         BitSet reloadedRecords = new BitSet();
         IntStream.concat(
                         Records.streamKeyNumbers(changedKeys, KEY_PREFIX),

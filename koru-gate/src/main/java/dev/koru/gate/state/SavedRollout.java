@@ -14,6 +14,7 @@ import java.util.Map;
  * @param robotCounts the inventory's robots by cohort id; empty if they are those of the plan
  * @param armlessCohortIds cohorts that are known to have no arm. A change of their models clears it without a step
  * @param destinationCohortIds cohorts outside the plan in which only robots that were moved out of it can run the candidate
+ * @param rolloutId by which robots attribute their events; 0 if none does
  */
 public record SavedRollout(
         long stepCount,
@@ -25,7 +26,8 @@ public record SavedRollout(
         BitSet excludedCohortIds,
         List<Integer> robotCounts,
         BitSet armlessCohortIds,
-        BitSet destinationCohortIds) {
+        BitSet destinationCohortIds,
+        long rolloutId) {
     /** Creates the state of a rollout whose inventory and fallbacks do not change. */
     public SavedRollout(
             long stepCount,
@@ -45,7 +47,8 @@ public record SavedRollout(
                 excludedCohortIds,
                 List.of(),
                 new BitSet(),
-                new BitSet());
+                new BitSet(),
+                0);
     }
 
     /** Returns the state of a rollout that has not started. */

@@ -23,6 +23,10 @@ final class DeferredBlocks {
     private static final int OVERHEAD_BYTES = 128;
 
     private final Queue<DeferredBlock> blocks = new ArrayDeque<>();
+
+    /** The blocks that are late or have a critical event, and wait only briefly for the counts of their activation. */
+    private final Queue<DeferredBlock> heldBlocks = new ArrayDeque<>();
+
     private long sizeBytes;
 
     DeferredBlocks(PartitionSnapshot snapshot) {
@@ -35,30 +39,37 @@ final class DeferredBlocks {
 
     void addBlock(DeferredBlock block) {
         if (!isFull()) {
-            blocks.add(block);
+            (block.getHoldUntilMillis() == 0 ? blocks : heldBlocks).add(block);
             sizeBytes += getSizeBytes(block);
         }
     }
 
     /** Scores the unscored reports of the oldest blocks, while their summaries have expired by {@code nowMillis}. */
     void scoreExpiredBlocks(PartitionState state, long nowMillis) {
-        while (!blocks.isEmpty()) {
-            DeferredBlock block = blocks.element();
+        scoreExpiredBlocks(state, nowMillis, blocks);
+        scoreExpiredBlocks(state, nowMillis, heldBlocks);
+    }
+
+    private void scoreExpiredBlocks(PartitionState state, long nowMillis, Queue<DeferredBlock> queue) {
+        while (!queue.isEmpty()) {
+            DeferredBlock block = queue.element();
             long lastSequence = block.getFirstSequence() + block.getReportCount() - 1;
             if (!state.robots.rows.isScored(
                     block.getSlot(), block.getBootId(), block.getFirstSequence(), lastSequence)) {
-                if (block.getEndMillis() > nowMillis - RobotLimits.SUMMARY_EXPIRY_MILLIS
-                        || block.getHoldUntilMillis() > nowMillis) {
+                long deadlineMillis = block.getHoldUntilMillis() == 0
+                        ? block.getEndMillis() + RobotLimits.SUMMARY_EXPIRY_MILLIS
+                        : block.getHoldUntilMillis();
+                if (deadlineMillis > nowMillis) {
                     return;
                 }
                 scoreBlock(state, block, new RangeSet.Range(block.getFirstSequence(), lastSequence));
             }
-            sizeBytes -= getSizeBytes(blocks.remove());
+            sizeBytes -= getSizeBytes(queue.remove());
         }
     }
 
     void writeTo(PartitionSnapshot.Builder snapshot) {
-        snapshot.addAllDeferredBlocks(blocks);
+        snapshot.addAllDeferredBlocks(blocks).addAllDeferredBlocks(heldBlocks);
     }
 
     private static void scoreBlock(PartitionState state, DeferredBlock block, RangeSet.Range range) {
@@ -68,7 +79,7 @@ final class DeferredBlocks {
         }
         EvidenceRecorder recorder =
                 new EvidenceRecorder(state, List.of(MetricNames.parseNames(block.getMetricNames())));
-        recorder.selectSource(robot.slot, robot.id, block.getModelId(), 0);
+        recorder.selectSource(robot.slot, robot.id, block.getModelId(), block.getAttribution(), 0);
         EncodedBlock encoded =
                 new EncodedBlock(block.getFirstSequence(), block.getReportCount(), 0, block.getReports());
         List<RangeSet.Range> ranges = robot.markScored(block.getBootId(), range);

@@ -6,8 +6,11 @@ import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.MetricSummaryReader;
 import dev.koru.protocol.wire.ActivationCounts;
+import dev.koru.protocol.wire.Attribution;
 import dev.koru.protocol.wire.CohortDeparture;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
 
@@ -24,6 +27,7 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
     private int slot;
     private int robotId;
     private long modelId;
+    private Attribution attribution = Attribution.getDefaultInstance();
     private int namesIndex;
     private boolean hasEvents;
 
@@ -42,10 +46,11 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
     }
 
     /** Names the source of the summaries and metrics that follow. */
-    void selectSource(int newSlot, int newRobotId, long newModelId, int newNamesIndex) {
+    void selectSource(int newSlot, int newRobotId, long newModelId, Attribution newAttribution, int newNamesIndex) {
         slot = newSlot;
         robotId = newRobotId;
         modelId = newModelId;
+        attribution = newAttribution;
         namesIndex = newNamesIndex;
         formerCohortId = RobotState.NO_COHORT;
         hasEvents = false;
@@ -118,7 +123,7 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
                         safetyStopCount,
                         pickFailureCount,
                         pickAttemptCount,
-                        flags)) {
+                        flags | (attribution.getAmbiguous() ? PartitionCounter.AMBIGUOUS : 0))) {
             // The robot has left the partition, and its gateway has not learned of that.
             selectCohortAt(endMillis);
         }
@@ -163,8 +168,24 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
         hasEvents = true;
         state.recordEvents(slot, modelId, metricId, count);
         if (formerCohortId != RobotState.NO_COHORT) {
-            counter.addStaleEvents(formerCohortId, metricId, formerEndMillis, modelId, count);
+            long countedModelId = attribution.getAmbiguous() ? PartitionCounter.NO_MODEL_ID : modelId;
+            counter.addStaleEvents(formerCohortId, metricId, formerEndMillis, countedModelId, count);
         }
+        if (attribution.getCandidateRolloutId() != 0) {
+            counter.addRolloutEvents(
+                    hasLeftCohort() ? formerCohortId : state.robots.getRobot(slot).cohortId,
+                    modelId,
+                    attribution,
+                    metricId,
+                    count);
+        }
+    }
+
+    /** Returns a batch's {@code attributions} by model index. */
+    static Attribution[] listAttributions(Map<Integer, Attribution> attributions, int modelCount) {
+        Attribution[] list = new Attribution[modelCount];
+        Arrays.setAll(list, index -> attributions.getOrDefault(index, Attribution.getDefaultInstance()));
+        return list;
     }
 
     private static int[][] resolveNames(List<MetricNames> nameLists, ToIntFunction<String> resolver) {

@@ -14,6 +14,7 @@ import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.ReportBatchWriter;
 import dev.koru.protocol.report.ReportColumn;
 import dev.koru.protocol.report.RobotLimits;
+import dev.koru.protocol.wire.Attribution;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportCounts;
@@ -29,7 +30,7 @@ final class ReportApplier {
     static final long MAX_SEQUENCE = 1L << 62;
 
     /** After an outage of the partition, each connected robot's counts arrive within this time. */
-    private static final long COUNTS_TIMEOUT_MILLIS = 5000;
+    private static final long COUNTS_TIMEOUT_MILLIS = 3000;
 
     private final PartitionState state;
     private final RobotRows robotRows;
@@ -38,6 +39,7 @@ final class ReportApplier {
     private final byte[] reports;
 
     private final int[] slots;
+    private final Attribution[] attributions;
     private final long batchAgeMillis;
     private final List<MetricNames> metricNames;
     private final int[] namesNumbers;
@@ -50,6 +52,7 @@ final class ReportApplier {
     ReportApplier(PartitionState state, Batch envelope, ReportBatch batch, BatchRows<ReportColumn> rows) {
         this.state = state;
         this.batch = batch;
+        attributions = EvidenceRecorder.listAttributions(batch.getAttributionsMap(), batch.getModelIdsCount());
         metricNames = rows.metricNames();
         recorder = new EvidenceRecorder(state, metricNames);
         namesNumbers =
@@ -164,17 +167,22 @@ final class ReportApplier {
             return;
         }
         boolean late = block.ageMillis() + columns.getInt(row, ReportColumn.SPAN_MILLIS) > getMaxTimelyAge(row);
-        boolean awaitsCounts = !block.isGap()
+        boolean due = late || containsCriticalEvent(row, block);
+        boolean awaitsCounts = due
+                && !block.isGap()
                 && !state.deferredBlocks.isFull()
                 && columns.getInt(row, ReportColumn.EARLIER_BOOT) == 0
                 && state.counter
                         .getActivations()
-                        .awaitsCounts(columns.getInt(row, ReportColumn.ROBOT_ID), bootId, block.firstSequence());
-        if (!awaitsCounts && (late || containsCriticalEvent(row, block))) {
+                        .awaitsCounts(columns.getInt(row, ReportColumn.ROBOT_ID), bootId, block.getLastSequence());
+        if (due && !awaitsCounts) {
             scoreBlock(row, readBlock(row, block.offset()), bootId);
         } else if (state.supports(PartitionFeature.DEFERRED_BLOCKS) && !block.isGap()) {
-            state.deferredBlocks.addBlock(DeferredBlock.newBuilder()
-                    .setSlot(slot)
+            DeferredBlock.Builder deferred = DeferredBlock.newBuilder();
+            if (batch.containsAttributions(columns.getInt(row, ReportColumn.MODEL_INDEX))) {
+                deferred.setAttribution(attributions[columns.getInt(row, ReportColumn.MODEL_INDEX)]);
+            }
+            state.deferredBlocks.addBlock(deferred.setSlot(slot)
                     .setBootId(bootId)
                     .setModelId(batch.getModelIds(columns.getInt(row, ReportColumn.MODEL_INDEX)))
                     .setFirstSequence(block.firstSequence())
@@ -202,6 +210,7 @@ final class ReportApplier {
                 slot,
                 state.robots.getRobot(slot).id,
                 batch.getModelIds(columns.getInt(row, ReportColumn.MODEL_INDEX)),
+                attributions[columns.getInt(row, ReportColumn.MODEL_INDEX)],
                 namesIndex);
         BacklogScorer scorer = new BacklogScorer(recorder, minEndMillis, 0);
         long arrivalMillis = state.clockMillis - getMillisSinceArrival(row);

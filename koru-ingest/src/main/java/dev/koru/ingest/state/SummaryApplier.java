@@ -12,6 +12,7 @@ import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.report.SummaryBatchWriter;
 import dev.koru.protocol.report.SummaryColumn;
 import dev.koru.protocol.wire.ActivationCounts;
+import dev.koru.protocol.wire.Attribution;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.RobotStatusPage;
@@ -38,6 +39,7 @@ final class SummaryApplier {
     private final BatchRows<SummaryColumn> rows;
     private final EvidenceRecorder recorder;
     private final int[] slots;
+    private final Attribution[] attributions;
     private final long sealMillis;
     private final Set<Integer> refusedRobotIds = new TreeSet<>();
     private int metricsOffset;
@@ -53,6 +55,7 @@ final class SummaryApplier {
     SummaryApplier(PartitionState state, Batch envelope, SummaryBatch batch, BatchRows<SummaryColumn> rows) {
         this.state = state;
         this.batch = batch;
+        attributions = EvidenceRecorder.listAttributions(batch.getAttributionsMap(), batch.getModelIdsCount());
         robotRows = state.robots.rows;
         this.rows = rows;
         recorder = new EvidenceRecorder(state, rows.metricNames());
@@ -262,13 +265,14 @@ final class SummaryApplier {
                 slots[row],
                 columns.getInt(row, SummaryColumn.ROBOT_ID),
                 batch.getModelIds(columns.getInt(row, SummaryColumn.MODEL_INDEX)),
+                attributions[columns.getInt(row, SummaryColumn.MODEL_INDEX)],
                 columns.getInt(row, SummaryColumn.METRIC_NAMES_INDEX));
         // The first condition keeps the robot's state out of the CPU cache. A flag concerns the robot's present cohort.
         if (state.toEpochMillis(endMillis) < state.robots.getLastDepartureEpochMillis() && getCounterFlags(row) == 0) {
             recorder.selectCohortAt(endMillis);
         }
         if (counts != null) {
-            applyCountedSummary(row, counts, endMillis);
+            applyCountedSummary(row, counts, endMillis, highestSequence == 0);
         } else if (markScored(row, highestSequence == 0)) {
             scoreSummary(row, endMillis);
             recorder.extendActivation(
@@ -284,7 +288,7 @@ final class SummaryApplier {
     }
 
     /** The counts cover all reports since the previous ones, unless any of these has been scored. The summary then counts by itself. */
-    private void applyCountedSummary(int row, ActivationCounts rowCounts, long endMillis) {
+    private void applyCountedSummary(int row, ActivationCounts rowCounts, long endMillis, boolean isFirstOfBoot) {
         ActivationTracker activations = state.counter.getActivations();
         int robotId = columns.getInt(row, SummaryColumn.ROBOT_ID);
         long bootId = columns.getLong(row, SummaryColumn.BOOT_ID);
@@ -304,7 +308,9 @@ final class SummaryApplier {
                 scoreSummary(row, endMillis);
             }
             activations.finishSummary();
-        } else if (reportCount > 0) {
+        } else if (reportCount == 0) {
+            recordUnmatchedSummary(row, bootId, isFirstOfBoot);
+        } else {
             if (markRangeScored(row, nextSequence - reportCount, nextSequence)) {
                 scoreSummary(row, endMillis);
                 recorder.publishScoredEvents(bootId, nextSequence - 1);

@@ -2,14 +2,19 @@ package dev.koru.protocol.report;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.koru.protocol.wire.Attribution;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Builds the body of one batch, row by row. Not thread-safe. */
 public abstract class BatchWriter {
-    private final Map<Long, Integer> modelIndexes = new LinkedHashMap<>();
+    private record AttributedModel(long modelId, long rolloutId, boolean ambiguous, long candidateModelId) {}
+
+    private final Map<AttributedModel, Integer> modelIndexes = new LinkedHashMap<>();
+    private final Map<Integer, Attribution> attributions = new LinkedHashMap<>();
 
     private final Map<ByteString, Integer> nameIndexes = new LinkedHashMap<>();
     private byte[] payload = new byte[0];
@@ -23,12 +28,22 @@ public abstract class BatchWriter {
     /** Returns the serialized batch. Call it once. */
     public abstract ByteString finishBatch();
 
-    final int getModelIndex(long modelId) {
-        return modelIndexes.computeIfAbsent(modelId, absent -> modelIndexes.size());
+    final int getModelIndex(long modelId, Attribution attribution) {
+        return modelIndexes.computeIfAbsent(
+                new AttributedModel(
+                        modelId,
+                        attribution.getCandidateRolloutId(),
+                        attribution.getAmbiguous(),
+                        attribution.getCandidateModelId()),
+                this::addModel);
     }
 
-    final Collection<Long> getModelIds() {
-        return modelIndexes.keySet();
+    final List<Long> getModelIds() {
+        return modelIndexes.keySet().stream().map(AttributedModel::modelId).toList();
+    }
+
+    final Map<Integer, Attribution> getAttributions() {
+        return attributions;
     }
 
     final int getMetricNamesIndex(ByteString names) {
@@ -54,5 +69,18 @@ public abstract class BatchWriter {
 
     final ByteString getPayload() {
         return UnsafeByteOperations.unsafeWrap(payload, 0, payloadBytes);
+    }
+
+    private int addModel(AttributedModel model) {
+        if (model.rolloutId() != 0 || model.ambiguous()) {
+            attributions.put(
+                    modelIndexes.size(),
+                    Attribution.newBuilder()
+                            .setCandidateRolloutId(model.rolloutId())
+                            .setAmbiguous(model.ambiguous())
+                            .setCandidateModelId(model.candidateModelId())
+                            .build());
+        }
+        return modelIndexes.size();
     }
 }

@@ -41,7 +41,7 @@ public final class ReportBatchWriter extends BatchWriter {
                 .set(ReportColumn.WAIT_MILLIS, waitMillis)
                 .set(ReportColumn.SIZE_BYTES, block.getReports().size())
                 .set(ReportColumn.SITE_ID, encodeSite(block))
-                .set(ReportColumn.MODEL_INDEX, getModelIndex(block.getModelId()))
+                .set(ReportColumn.MODEL_INDEX, getModelIndex(block.getModelId(), block.getAttribution()))
                 .set(ReportColumn.BOOT_ID, block.getBootId())
                 .set(ReportColumn.FIRST_SEQUENCE, block.getFirstSequence())
                 .set(ReportColumn.REPORT_COUNT, block.getReportCount())
@@ -68,6 +68,7 @@ public final class ReportBatchWriter extends BatchWriter {
         ReportBatch.Builder batch = ReportBatch.newBuilder()
                 .setColumns(columns.packColumns())
                 .addAllModelIds(getModelIds())
+                .putAllAttributions(getAttributions())
                 .addAllMetricNames(getMetricNames())
                 .addAllSiteNames(namedSiteIds.keySet())
                 .setReports(getPayload());

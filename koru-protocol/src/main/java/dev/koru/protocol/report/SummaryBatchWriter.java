@@ -67,6 +67,7 @@ public final class SummaryBatchWriter extends BatchWriter {
     public ByteString finishBatch() {
         return batch.setColumns(columns.packColumns())
                 .addAllModelIds(getModelIds())
+                .putAllAttributions(getAttributions())
                 .addAllMetricNames(getMetricNames())
                 .setMetrics(getPayload())
                 .build()
@@ -91,7 +92,7 @@ public final class SummaryBatchWriter extends BatchWriter {
                 .set(SummaryColumn.BOOT_ID, bootId)
                 .set(SummaryColumn.WAIT_MILLIS, waitMillis)
                 .set(SummaryColumn.SEQUENCE, summary.getSequence())
-                .set(SummaryColumn.MODEL_INDEX, getModelIndex(summary.getModelId()))
+                .set(SummaryColumn.MODEL_INDEX, getModelIndex(summary.getModelId(), summary.getAttribution()))
                 .set(SummaryColumn.AGE_MILLIS, summary.getAgeMillis())
                 .set(SummaryColumn.WORKING_MILLIS, summary.getWorkingMillis())
                 .set(SummaryColumn.PICK_ATTEMPT_COUNT, summary.getPickAttemptCount())

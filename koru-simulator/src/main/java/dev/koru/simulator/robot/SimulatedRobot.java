@@ -10,6 +10,7 @@ import dev.koru.agent.control.MemoryControlProcess;
 import dev.koru.agent.fencing.SignatureVerifier;
 import dev.koru.agent.model.DownloadingModelSource;
 import dev.koru.agent.model.ModelSource;
+import dev.koru.agent.report.ReportContext;
 import dev.koru.agent.storage.AgentStorage;
 import dev.koru.agent.storage.DiskStorage;
 import dev.koru.agent.storage.MemoryStorage;
@@ -150,6 +151,18 @@ public final class SimulatedRobot {
             recorder.recordProduced(1);
             boot.get().agent().submitReport(report);
         }
+    }
+
+    /** Submits a report that ends now, and that a hook's switch may have interrupted. */
+    public void submitAmbiguousReport(HealthReport report) {
+        boot.ifPresent(current -> {
+            recorder.recordProduced(1);
+            long nowMillis = current.eventLoop().getTimeMillis();
+            current.agent()
+                    .submitReport(
+                            report,
+                            new ReportContext(nowMillis - report.intervalMillis(), nowMillis, null, null, true));
+        });
     }
 
     /** Declares that the control process has lost {@code reportCount} reports. */

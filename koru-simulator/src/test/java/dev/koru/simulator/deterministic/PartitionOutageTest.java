@@ -3,10 +3,8 @@ package dev.koru.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.koru.api.fleet.Selector;
 import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.rollout.RolloutSpec;
-import dev.koru.api.rollout.StageSpec;
 import dev.koru.count.CountListener;
 import dev.koru.count.FleetCounts;
 import dev.koru.count.IncidentKind;
@@ -15,34 +13,19 @@ import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.runtime.Port;
-import dev.koru.testkit.Simulation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The gate sees harm while no partition can commit ({@code INGEST_RAFT}) or be reached ({@code INGEST}). */
-class PartitionOutageTest {
+class PartitionOutageTest extends LargeFleetFixture {
     private static final Duration OUTAGE = Duration.ofSeconds(100);
 
-    private final Simulation simulation = new Simulation(1);
-    private final VirtualCluster cluster = new VirtualCluster(simulation);
-    private final VirtualFleet fleet = new VirtualFleet(simulation, true);
-    private final VirtualClient client = new VirtualClient(simulation, cluster);
-    private final VirtualOperator operator = new VirtualOperator(simulation, cluster, fleet, client);
-
-    PartitionOutageTest() throws IOException {
-        simulation.runFor(Duration.ofSeconds(5));
-        operator.loadFleet();
-        fleet.startRobots(cluster.listGatewayAddresses());
-        simulation.runFor(Duration.ofSeconds(10));
-    }
+    PartitionOutageTest() throws IOException {}
 
     @ParameterizedTest
     @EnumSource(names = {"INGEST", "INGEST_RAFT"})
@@ -176,31 +159,6 @@ class PartitionOutageTest {
         runWithoutRobotsOn(model, Duration.ofMinutes(1));
     }
 
-    private VirtualModel startHeldRollout(List<RolloutSpec.CriticalEvent> criticalEvents) {
-        VirtualModel model = new VirtualModel(1);
-        operator.registerModel(model);
-        RolloutSpec spec = new RolloutSpec(
-                model.getName(),
-                model.getName(),
-                Selector.ALL,
-                List.of(StageSpec.of(50, false, 3600L), StageSpec.of(100, false, 20L)),
-                List.of(),
-                null,
-                false,
-                true,
-                List.of(),
-                0,
-                true,
-                0L,
-                60,
-                criticalEvents,
-                false);
-        client.mutate((api, context) -> api.rollouts().startRollout(context, spec));
-        simulation.runFor(Duration.ofMinutes(1));
-        assertThat(countRobotsOn(model)).isGreaterThan(20);
-        return model;
-    }
-
     private void cutPartitions(Port port) {
         List<String> names =
                 cluster.listNodes().stream().map(VirtualNode::getName).toList();
@@ -225,12 +183,6 @@ class PartitionOutageTest {
         }
     }
 
-    private int countRobotsOn(VirtualModel model) {
-        return (int) fleet.listRobots().stream()
-                .filter(robot -> robot.isRunning(model.getDigest()))
-                .count();
-    }
-
     private static CountListener subscribeToBursts(FleetCounts counts, int[] announcedCount) {
         CountListener listener = new CountListener() {
             @Override
@@ -247,15 +199,5 @@ class PartitionOutageTest {
         IntStream.range(0, GateCountReader.MAX_COHORT_COUNT)
                 .forEach(id -> counts.getCohort(id).subscribe(listener, id));
         return listener;
-    }
-
-    private double sumModels(VirtualModel model, ToDoubleFunction<ModelCounts> getter) {
-        return readCounts(counts -> GateCountReader.sumModels(counts, model, getter));
-    }
-
-    private <T> T readCounts(Function<FleetCounts, T> reader) {
-        CompletableFuture<T> result = cluster.listControllers().get(0).readCounts(reader);
-        simulation.runUntil(result::isDone, Duration.ofSeconds(1));
-        return result.join();
     }
 }

@@ -1,0 +1,53 @@
+# Evidence that does not wait for storage
+
+**Problem.** The gate saw an event only after a majority of its partition had fsynced it. With two of three ingest nodes down or stalled,
+`9eedafde` rolled nothing back for 54 to 152 s, and half of the canaries then got the bad model again. Between regions, the partition's
+round trips put 390 to 570 ms between the reference gate's alarm and the first order.
+
+[Evidence](../docs/evidence.md) describes the result.
+
+## Options
+
+Only the last was built. The others failed on paper.
+
+| Option | Why not |
+|---|---|
+| Count before the commit, on a surviving replica | Blind when every replica is down or the partition is overloaded |
+| Send summaries to the controllers, and drop each once it is stored | Works with old agents. But a partition ignores replayed reports over 60 s old, so the counts and working time of a longer outage would fall again. A gateway could not coalesce either |
+| Only counters count, and the agent stores them | A report can be stored while its counter is lost in a power loss. Offline hours, reboots, moves and restores would each need a second solution |
+| The partition derives counters by summing reports | A sum cannot tell a replayed old event from the new one that a gateway has sent |
+| **Counters inside the summaries, guarded by the scored ranges** | |
+
+Inside a summary, a counter inherits its order, acknowledgement, deduplication and routing after a move. It names the reports that it covers,
+and the partition applies it only if none of them has been scored. Otherwise the summary counts alone, as before. So every report
+counts once, by whichever of three forms comes first, and an agent needs no durable counters.
+
+Controllers must agree on cumulative counts, because a leader saves them as origins. The distinct filter depends on the order of different
+robots' events, so no controller can compute it. A controller therefore adds only the unstored difference to the partition's totals, and
+filters that provisionally.
+
+## What went wrong on the way
+
+- **The last block before an outage.** It was stored without its summary, and scored 15 s later. That made the partition reject the counts of the whole
+  outage for 10 of 80 robots, and their events became stale. A scored block without events now extends its activation.
+- **Summaries in flight** were 100 s old when they were stored, and their working time was dropped. Counted work is now never stale.
+- **Late working time drains the detectors**, to offset the burst of events that comes with it. With direct counters there is no burst, and a slow disk
+  would have doubled the drain. It is now scaled by the share of events that the partition brings first.
+- **A fixed window per gateway** would let 100 gateways queue 400,000 counters before an order. They now share 32,768.
+
+## Measurements
+
+One run each of `scenarios/limits/`, with all processes on four cores that other work shared. No history had a violation, a lost report or a double one.
+
+| Scenario | Robots; seed | Onset to the last robot's first revert | `evidence_to_revert` | Robots that got the model back |
+|---|---|---|---|---|
+| `ingest-killed` | 1,000; 4511 | 4.0 s | 670 ms | 0 |
+| `ingest-stalled` | 1,000; 4512 | 2.7 s | 412 ms | 0 |
+| `watch-ingest-killed`, without the storm | 7,000; 4515 | 2.9 s | 1,610 ms | 0 |
+| `watch-ingest-killed` | 1,000; 4513 | 1.1 s | None | **792** |
+
+The runs with 1,000 robots had 30 incidents per robot-hour. After the promotion, the first revert is a probe's, and the rollback awaits its
+confirmation on the old model: 881 ms in the third run. In the last run the fleet had seven sites, and the gate confirmed nothing during
+the outage. Its probe then returned cohorts to the model, and rolled back after 356 s.
+
+Keeping each robot's unstored counters beside its stored ones, instead of in a hash map, gained nothing measurable in `CounterFloodBenchmark`.
