@@ -33,6 +33,9 @@ filters that provisionally.
 - **Summaries in flight** were 100 s old when they were stored, and their working time was dropped. Counted work is now never stale.
 - **Late working time drains the detectors**, to offset the burst of events that comes with it. With direct counters there is no burst, and a slow disk
   would have doubled the drain. It is now scaled by the share of events that the partition brings first.
+- **Late blocks waited behind timely ones** for their counts, for up to 15 s. They have their own queue now, and wait 3 s.
+- **A split counted an event twice** on a controller, for 100 ms, in one of 120 seeds. The parent had scored it from a raw report, and its notice of that
+  was not part of the state that the child inherits.
 - **A fixed window per gateway** would let 100 gateways queue 400,000 counters before an order. They now share 32,768.
 
 ## Measurements

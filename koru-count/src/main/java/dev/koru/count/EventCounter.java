@@ -364,7 +364,10 @@ public final class EventCounter {
     void restoreState(CounterSnapshot state) {
         counts.applyUpdate(
                 0,
-                state.getCounts().toBuilder().clearRobotCounters().build(),
+                state.getCounts().toBuilder()
+                        .clearRobotCounters()
+                        .clearScoredReports()
+                        .build(),
                 state.getCounts().getTimeMillis());
         configure(state.getCohortsList().stream()
                 .map(cohort -> new CountedCohort(

@@ -88,10 +88,14 @@ final class StoredCounters {
 
     void saveState(CountUpdate.Builder state) {
         entriesByRobotId.values().forEach(entry -> state.addRobotCounters(entry.counters()));
+        state.addAllScoredReports(scoredByVersion.values());
     }
 
     void restoreState(CountUpdate state) {
         state.getRobotCountersList().forEach(this::putCounters);
+        for (CountUpdate.ScoredReports scored : state.getScoredReportsList()) {
+            addScoredReports(scored.getRobotId(), scored.getBootId(), scored.getLastReportSequence());
+        }
     }
 
     private void putCounters(RobotCounters counters) {

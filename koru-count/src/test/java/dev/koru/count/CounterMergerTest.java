@@ -109,13 +109,15 @@ class CounterMergerTest implements CountListener {
                 .containsOnly(burstCount);
     }
 
-    @Test
-    void eventThatThePartitionReadsFromARawReportReplacesItsCounter() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void eventThatThePartitionReadsFromARawReportReplacesItsCounter(boolean failover) {
         RobotCounters copy = addEvents(0, 1, true);
         controller.addCounters(copy, 0);
 
         partition.addSummary(0, MODEL_ID, nowMillis, 1000, 1000, 1, 0, 0, 0, 0, PartitionCounter.DEFERRED);
         partition.getActivations().addScoredReports(0, BOOT_ID, 1);
+        publishUpdate(failover);
         deliverUpdates();
         controller.addCounters(copy, 0);
 
