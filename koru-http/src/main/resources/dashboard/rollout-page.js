@@ -4,6 +4,7 @@ import { fetchForView, isOutage, prefetchPath } from "./api.js";
 import { getAppliedStamp } from "./cluster-view.js";
 import { CohortMap } from "./cohort-map.js";
 import { getElement, setContent, showMissing, showPage } from "./dom.js";
+import { renderDownloads } from "./download-view.js";
 import { renderExplanation } from "./evidence-view.js";
 import { FindingView } from "./finding-view.js";
 import { pollOnChange, startPolling } from "./poller.js";
@@ -81,7 +82,9 @@ function pollDetails(getStatus, getStateVersion, signal) {
   let models = [];
   /** @type {Decision[]} */
   const decisions = [];
-  ["model-labels", "reasons", "evidence", "timeline", "progress"].forEach((elementId) => setContent(elementId));
+  ["model-labels", "reasons", "evidence", "timeline", "progress", "downloads"].forEach((elementId) =>
+    setContent(elementId),
+  );
   cohortMap.setCohorts([], [], getStatus());
   cohortMap.setDecisions([]);
 
@@ -121,6 +124,16 @@ function pollDetails(getStatus, getStateVersion, signal) {
     const progress = await fetchForView(`rollouts/${name}/progress`, signal);
     renderProgress(progress, status, models);
   };
+  const refreshDownloads = async () => {
+    const { state, model_digest: digest } = getStatus();
+    // The observed models show an outage of the partitions, and a cluster of feature level 6 has no progress.
+    const isActive = !["promoted", "rolled_back", "cancelled"].includes(state);
+    const downloads = isActive ? await fetchForView(`models/${digest}/downloads`, signal).catch(() => null) : null;
+    if (!signal.aborted) {
+      renderDownloads(downloads);
+    }
+  };
+  startPolling("downloads", refreshDownloads, signal);
   startPolling("evidence", refreshEvidence, signal);
   startPolling("decisions", refreshDecisions, signal);
   pollOnChange("cohorts", getStateVersion, refreshCohorts, signal);

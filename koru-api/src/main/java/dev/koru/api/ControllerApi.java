@@ -5,6 +5,7 @@ import dev.koru.api.access.EnrollmentApi;
 import dev.koru.api.cluster.ClusterApi;
 import dev.koru.api.fleet.FleetApi;
 import dev.koru.api.metric.MetricApi;
+import dev.koru.api.model.DownloadApi;
 import dev.koru.api.model.ModelApi;
 import dev.koru.api.model.UploadApi;
 import dev.koru.api.policy.PolicyApi;
@@ -26,6 +27,8 @@ public interface ControllerApi {
     ModelApi models();
 
     UploadApi uploads();
+
+    DownloadApi downloads();
 
     RolloutApi rollouts();
 

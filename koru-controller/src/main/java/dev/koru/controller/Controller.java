@@ -10,6 +10,7 @@ import dev.koru.consensus.RaftHost;
 import dev.koru.controller.api.AccessService;
 import dev.koru.controller.api.ApiServices;
 import dev.koru.controller.api.ClusterService;
+import dev.koru.controller.api.DownloadService;
 import dev.koru.controller.api.EnrollmentService;
 import dev.koru.controller.api.FleetService;
 import dev.koru.controller.api.MetricService;
@@ -29,6 +30,8 @@ import dev.koru.controller.gate.RolloutAdopter;
 import dev.koru.controller.model.ModelCopies;
 import dev.koru.controller.model.ModelFileMonitor;
 import dev.koru.controller.model.ModelReplicator;
+import dev.koru.controller.model.PrefetchDriver;
+import dev.koru.controller.model.TransferEstimator;
 import dev.koru.controller.model.UploadTracker;
 import dev.koru.controller.model.UploadWriter;
 import dev.koru.controller.peer.NodeCaller;
@@ -187,6 +190,7 @@ public final class Controller {
         new LeaderAnnouncer(context, replica, service, nodes).start();
         modelFiles.start(peerLoop);
         uploadTracker.start();
+        new PrefetchDriver(environment, replica).start();
         service.listen(
                 environment.getNetwork(),
                 IntStream.range(0, CONNECTION_LOOP_COUNT)
@@ -209,7 +213,15 @@ public final class Controller {
                         new FleetService(requests, options.maxHeapBytes()),
                         new ModelService(requests, uploads, tracker),
                         uploads,
-                        new RolloutService(requests, gateRunner, partitions, tracker, observer, options.maxHeapBytes()),
+                        new DownloadService(requests, partitions),
+                        new RolloutService(
+                                requests,
+                                gateRunner,
+                                partitions,
+                                tracker,
+                                observer,
+                                options.maxHeapBytes(),
+                                new TransferEstimator(modelStore)),
                         new ReportService(requests, partitions, observer, options.maxHeapBytes()),
                         new MetricService(requests, partitions),
                         new RobotService(requests, partitions, tracker),

@@ -96,7 +96,11 @@ final class AssignedFiles {
 
     private static Stream<ModelManifest> listModels(DesiredState state) {
         return Stream.concat(
-                        Stream.of(state.getKnownGood(), state.getCandidate(), state.getPrefetch()),
+                        Stream.of(
+                                state.getKnownGood(),
+                                state.getCandidate(),
+                                state.getPrefetch(),
+                                state.getScheduledPrefetch()),
                         state.getFallbacksList().stream())
                 .filter(model -> !model.getDigest().isEmpty());
     }

@@ -1,7 +1,9 @@
 package dev.koru.gateway;
 
 import dev.koru.cluster.NodeContext;
+import dev.koru.protocol.DownloadRates;
 import dev.koru.protocol.wire.ClusterAddresses;
+import dev.koru.protocol.wire.ClusterSettings;
 import dev.koru.protocol.wire.ModelChunk;
 import dev.koru.protocol.wire.ModelChunkRequest;
 import dev.koru.protocol.wire.Topology;
@@ -38,6 +40,7 @@ final class ModelCache implements ModelServer.Policy {
     private final CacheFiller filler;
     private final AssignedFiles files;
     private final SiteRateLimiter bandwidthLimiter = new SiteRateLimiter();
+    private final SiteRateLimiter cacheLimiter = new SiteRateLimiter();
     private final Map<Integer, ForegroundActivity> activitiesBySite = new HashMap<>();
     private FleetView view = FleetView.EMPTY;
 
@@ -93,12 +96,29 @@ final class ModelCache implements ModelServer.Policy {
 
     @Override
     public boolean tryAcquireBandwidth(String robotName, int byteCount) {
-        double bytesPerSecond =
-                view.getGatewayShare((double) view.getClusterView().settings().getSiteDownloadBytesPerSecond());
         return view.findRobot(robotName)
-                .filter(robot -> bandwidthLimiter.tryAcquire(
-                        robot.siteId(), byteCount, bytesPerSecond, ModelStore.CHUNK_BYTES, eventLoop.getTimeMillis()))
+                .filter(robot -> tryAcquireBandwidth(robotName, robot.siteId(), byteCount))
                 .isPresent();
+    }
+
+    /** Robots spread over all gateways. A site's caches use one each, and its robots then use none. */
+    private boolean tryAcquireBandwidth(String robotName, int siteId, int byteCount) {
+        ClusterSettings settings = view.getClusterView().settings();
+        double siteRate = (double) DownloadRates.getBytesPerSecond(
+                settings, view.getClusterView().fleet().getSites(siteId).getName());
+        if (siteRate == 0) {
+            return true;
+        }
+        List<ClusterAddresses.Address> caches =
+                view.getAddresses().getList(siteId).getSiteCachesList();
+        boolean isCache = caches.stream().anyMatch(cache -> cache.getName().equals(robotName));
+        return (isCache ? cacheLimiter : bandwidthLimiter)
+                .tryAcquire(
+                        siteId,
+                        byteCount,
+                        isCache ? siteRate / caches.size() : view.getGatewayShare(siteRate),
+                        ModelStore.CHUNK_BYTES,
+                        eventLoop.getTimeMillis());
     }
 
     @Override

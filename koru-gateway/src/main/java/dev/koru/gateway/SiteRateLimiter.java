@@ -6,21 +6,23 @@ import java.util.Map;
 
 /** One token bucket per site. Thread-safe. */
 final class SiteRateLimiter {
-    private final Map<Integer, TokenBucket> buckets = new HashMap<>();
-    private double bucketRate;
+    private record Limit(double tokensPerSecond, TokenBucket bucket) {}
+
+    private final Map<Integer, Limit> limitsBySite = new HashMap<>();
 
     /** A {@code tokensPerSecond} of 0 means unlimited. The burst is one second's tokens, and at least {@code minimumBurst}. */
     synchronized boolean tryAcquire(
             int siteId, double tokenCount, double tokensPerSecond, int minimumBurst, long nowMillis) {
-        if (tokensPerSecond != bucketRate) {
-            bucketRate = tokensPerSecond;
-            buckets.clear();
+        if (tokensPerSecond == 0) {
+            return true;
         }
-        return tokensPerSecond == 0
-                || buckets.computeIfAbsent(
-                                siteId,
-                                absent -> new TokenBucket(
-                                        tokensPerSecond, Math.max(minimumBurst, tokensPerSecond), nowMillis))
-                        .tryAcquire(tokenCount, nowMillis);
+        Limit limit = limitsBySite.get(siteId);
+        if (limit == null || limit.tokensPerSecond() != tokensPerSecond) {
+            limit = new Limit(
+                    tokensPerSecond,
+                    new TokenBucket(tokensPerSecond, Math.max(minimumBurst, tokensPerSecond), nowMillis));
+            limitsBySite.put(siteId, limit);
+        }
+        return limit.bucket().tryAcquire(tokenCount, nowMillis);
     }
 }

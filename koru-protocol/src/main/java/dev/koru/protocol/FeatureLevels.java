@@ -50,6 +50,11 @@ public final class FeatureLevels {
         return getCommittedLevel(settings) >= SEVENTH;
     }
 
+    /** Returns whether downloads can be scheduled, limited for each site, and reported by robots. */
+    public static boolean supportsDownloadControl(ClusterSettings settings) {
+        return getCommittedLevel(settings) >= SEVENTH;
+    }
+
     /** Returns whether nodes have regions, by which replicas are placed. */
     public static boolean supportsRegions(ClusterSettings settings) {
         return getCommittedLevel(settings) >= SEVENTH;

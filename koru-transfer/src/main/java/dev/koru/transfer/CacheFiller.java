@@ -10,15 +10,20 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Downloads the files that a cache's clients miss, once each and in the order of the first requests, and tells the clients
  * whether waiting is worthwhile. It runs on the downloader's event loop, and any thread may call it.
  */
 public final class CacheFiller {
+    private static final Logger LOG = LoggerFactory.getLogger(CacheFiller.class);
+
     /** A fetch that no client has requested for this long is cancelled. Its partial file stays. */
     private static final Duration ABANDON_TIMEOUT = Duration.ofSeconds(60);
 
+    private static final long MIN_LOGGED_BYTES = 1 << 20;
     private static final long ARRIVAL_MILLIS = 1000;
     private static final long FOREGROUND_MILLIS = 5000;
 
@@ -118,6 +123,10 @@ public final class CacheFiller {
         public void onStored() {
             onQueued();
             fetches.remove(request.digest());
+            // A release can have thousands of small files.
+            if (fetches.isEmpty() || sizeBytes.orElse(0) >= MIN_LOGGED_BYTES) {
+                LOG.info("Cached model file {}", request.digest());
+            }
         }
 
         @Override

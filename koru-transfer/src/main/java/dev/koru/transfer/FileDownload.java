@@ -26,11 +26,14 @@ final class FileDownload {
     private static final long MAX_BACKOFF_MILLIS = 10_000;
     private static final long MIN_REJECTION_BACKOFF_MILLIS = 1000;
     private static final long MAX_REJECTION_BACKOFF_MILLIS = 600_000;
+    private static final long PAUSE_CHECK_MILLIS = 1000;
+    private static final long MIN_RETURN_DELAY_MILLIS = 2000;
+    private static final long MAX_RETURN_DELAY_MILLIS = 60_000;
     private static final Duration SPACE_RETRY_DELAY = Duration.ofSeconds(1);
 
     private final ModelDownloader.Context context;
     private final ServerConnections connections;
-    private final Set<NodeAddress> stalledServers;
+    private Set<NodeAddress> stalledServers;
     private final FileRequest request;
     private final long sequence;
     private final List<ModelDownloader.Listener> listeners = new ArrayList<>(1);
@@ -40,6 +43,11 @@ final class FileDownload {
     private long backoffMillis = MIN_BACKOFF_MILLIS;
     private long rejectionBackoffMillis = MIN_REJECTION_BACKOFF_MILLIS;
     private String baseDigest;
+    private long returnDelayMillis = MIN_RETURN_DELAY_MILLIS;
+
+    /** When to try the site cache again. */
+    private long returnMillis = Long.MIN_VALUE;
+
     private int serverIndex;
     private boolean finished;
 
@@ -132,6 +140,18 @@ final class FileDownload {
     void onProgress(long receivedBytes, long sizeBytes) {
         backoffMillis = MIN_BACKOFF_MILLIS;
         notifyListeners(listener -> listener.onProgress(receivedBytes, sizeBytes));
+        if (!finished && isPaused()) {
+            onPostponed(PAUSE_CHECK_MILLIS, true);
+        } else if (transfer != null
+                && getTimeMillis() >= returnMillis
+                && connections.prefersCache(transfer.getServer())) {
+            // Otherwise one restart of a site cache would put every robot's download on the uplink.
+            returnDelayMillis = Math.min(2 * returnDelayMillis, MAX_RETURN_DELAY_MILLIS);
+            stalledServers = connections.listStalledServers();
+            serverIndex = 0;
+            returnMillis = getTimeMillis() + returnDelayMillis;
+            resume();
+        }
     }
 
     /** Asks the same server again after {@code delayMillis}. */
@@ -181,6 +201,7 @@ final class FileDownload {
     }
 
     void rejectContent(String cause) {
+        returnDelayMillis = MAX_RETURN_DELAY_MILLIS;
         backoffMillis = rejectionBackoffMillis;
         rejectionBackoffMillis = Math.min(2 * rejectionBackoffMillis, MAX_REJECTION_BACKOFF_MILLIS);
         tryNextServer(cause);
@@ -196,6 +217,7 @@ final class FileDownload {
         }
         closeTransfer();
         serverIndex++;
+        returnMillis = getTimeMillis() + returnDelayMillis;
         scheduleResume(backoffMillis);
         backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
         notifyListeners(listener -> listener.onAttemptFailed(description));
@@ -222,13 +244,23 @@ final class FileDownload {
             return;
         }
         List<NodeAddress> servers = connections.listServers(stalledServers, backoffMillis >= MAX_BACKOFF_MILLIS);
-        if (servers.isEmpty()) {
+        if (isPaused()) {
+            onPostponed(PAUSE_CHECK_MILLIS, true);
+        } else if (servers.isEmpty()) {
             tryNextServer("no server is known");
         } else {
             transfer = connections
                     .getConnection(servers.get(Math.floorMod(serverIndex, servers.size())))
                     .addTransfer(this, start);
         }
+    }
+
+    private long getTimeMillis() {
+        return context.eventLoop().getTimeMillis();
+    }
+
+    private boolean isPaused() {
+        return listeners.stream().allMatch(ModelDownloader.Listener::isPaused);
     }
 
     private void finish() {

@@ -62,6 +62,11 @@ public final class ModelDownloader {
             return true;
         }
 
+        /** Returns true while nothing may be requested. Stored content is still verified. */
+        default boolean isPaused() {
+            return false;
+        }
+
         /** Returns true while no robot needs the content yet, so that it yields to other downloads. */
         default boolean isBackground() {
             return false;

@@ -234,6 +234,11 @@ public final class ModelFetcher {
             }
 
             @Override
+            public boolean isPaused() {
+                return listener.isPaused();
+            }
+
+            @Override
             public boolean isBackground() {
                 return listener.isBackground();
             }

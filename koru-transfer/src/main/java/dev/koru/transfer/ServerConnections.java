@@ -70,6 +70,16 @@ final class ServerConnections {
         refreshServers();
     }
 
+    /** Returns whether the first server is a site cache that has not stalled, and {@code server} is not. Gateways have no name. */
+    boolean prefersCache(NodeAddress server) {
+        return server.name().isEmpty()
+                && servers.stream()
+                        .findFirst()
+                        .filter(first -> !first.name().isEmpty()
+                                && penaltyEndsMillis.getOrDefault(first, Long.MIN_VALUE) <= getTimeMillis())
+                        .isPresent();
+    }
+
     /** Returns the servers that have stalled recently. Later failures do not change the result. */
     Set<NodeAddress> listStalledServers() {
         penaltyEndsMillis.values().removeIf(endMillis -> endMillis <= getTimeMillis());

@@ -8,6 +8,7 @@ import dev.koru.agent.storage.ModelSlot;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.DirectiveUpdate;
+import dev.koru.protocol.wire.DownloadStatus;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.RobotStatus.Condition;
 import dev.koru.runtime.EventLoop;
@@ -97,6 +98,10 @@ final class ActivationPlanner {
         fallbackStager.stageFallbacks(Directive.getDefaultInstance());
     }
 
+    Optional<DownloadStatus> findDownload() {
+        return stager.findDownload().filter(download -> directive.getDesired().getReportsDownloads());
+    }
+
     String getStagedDigest() {
         return stager.getStagedDigest();
     }
@@ -180,8 +185,13 @@ final class ActivationPlanner {
             next = target == null ? desired.getPrefetch() : desired.getCandidate();
         }
         Optional<ModelManifest> dueModel = knownGoodVerification.findDueModel(desired);
+        boolean scheduled = next.getDigest().isEmpty() && dueModel.isEmpty();
+        if (scheduled) {
+            next = desired.getScheduledPrefetch();
+        }
+        stager.setPaused(scheduled && desired.getScheduledPrefetchPaused());
         // A probe can return the robot to a watched model at any time.
-        stager.setBackground(target == null && dueModel.isEmpty() && !desired.getWatched());
+        stager.setBackground(scheduled || (target == null && dueModel.isEmpty() && !desired.getWatched()));
         stager.stageModel(dueModel.orElse(next), directive.getHardwareRevision());
         fallbackStager.stageFallbacks(directive);
         if (directive.hasStamp() && state.isDurable()) {
@@ -219,11 +229,16 @@ final class ActivationPlanner {
                 Objects.requireNonNullElse(runningDigest, ""),
                 desired.getKnownGood().getDigest(),
                 desired.getCandidate().getDigest(),
-                desired.getPrefetch().getDigest()));
+                desired.getPrefetch().getDigest(),
+                desired.getScheduledPrefetch().getDigest()));
         ModelSlots.streamSpareSlots(state.getState()).forEach(slot -> digests.add(slot.getDigest()));
         digests.addAll(ModelSlots.listFallbackDigests(desired));
         List<ModelManifest> releases = Stream.concat(
-                        Stream.of(desired.getKnownGood(), desired.getCandidate(), desired.getPrefetch()),
+                        Stream.of(
+                                desired.getKnownGood(),
+                                desired.getCandidate(),
+                                desired.getPrefetch(),
+                                desired.getScheduledPrefetch()),
                         desired.getFallbacksList().stream())
                 .filter(model -> model.getFilesCount() > 0)
                 .toList();

@@ -4,6 +4,7 @@ import dev.koru.agent.AgentPorts;
 import dev.koru.agent.control.Diagnosis;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Releases;
+import dev.koru.protocol.wire.DownloadStatus;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.ReleaseFile;
 import dev.koru.protocol.wire.RobotStatus;
@@ -35,6 +36,8 @@ final class ModelStager implements ModelDownloader.Listener {
     private String lastFailure = "";
     private long progressMillis;
     private boolean background;
+    private boolean paused;
+    private DownloadMeter meter = new DownloadMeter(0);
 
     ModelStager(EventLoop eventLoop, AgentPorts ports, Runnable onChange) {
         this.eventLoop = eventLoop;
@@ -53,6 +56,9 @@ final class ModelStager implements ModelDownloader.Listener {
         hardwareRevision = nextHardwareRevision;
         if (manifest.getDigest().isEmpty()) {
             return;
+        }
+        if (ModelDigests.isValid(manifest.getDigest())) {
+            meter = new DownloadMeter(ModelDigests.toModelId(manifest.getDigest()));
         }
         List<ReleaseFile> files = Releases.selectFiles(manifest, hardwareRevision);
         if (!ModelDigests.isValid(manifest.getDigest())
@@ -74,13 +80,25 @@ final class ModelStager implements ModelDownloader.Listener {
         background = isBackground;
     }
 
+    void setPaused(boolean isPaused) {
+        paused = isPaused;
+        if (paused) {
+            meter.recordPause();
+        }
+    }
+
+    Optional<DownloadStatus> findDownload() {
+        return Optional.of(meter.getStatus()).filter(status -> !staged && status.getModelId() != 0);
+    }
+
     void cancelStaging() {
         download.cancel();
         download = () -> {};
         manifest = ModelManifest.getDefaultInstance();
         staged = false;
         rejection = "";
-        onProgress(0, 0);
+        meter = new DownloadMeter(0);
+        onQueued();
     }
 
     /** Returns the empty string until the model is stored and verified. */
@@ -116,12 +134,18 @@ final class ModelStager implements ModelDownloader.Listener {
     @Override
     public void onProgress(long receivedBytes, long sizeBytes) {
         onQueued();
+        meter.recordProgress(receivedBytes, sizeBytes, eventLoop.getTimeMillis());
     }
 
     @Override
     public void onQueued() {
         lastFailure = "";
         progressMillis = eventLoop.getTimeMillis();
+    }
+
+    @Override
+    public boolean isPaused() {
+        return paused;
     }
 
     @Override

@@ -303,6 +303,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         boolean settled = target == null || (targetRunning && target.getCandidate());
         publisher.publishStatus(
                 planner.getStagedDigest(),
+                planner.findDownload(),
                 planner.isKnownGoodOutdated(),
                 planner.findProblem(target, targetRunning)
                         .orElse(settled ? Diagnosis.NORMAL : grantRequester.getDiagnosis()));

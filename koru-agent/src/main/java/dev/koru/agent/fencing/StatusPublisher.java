@@ -4,6 +4,7 @@ import dev.koru.agent.control.ControlProcess;
 import dev.koru.agent.control.Diagnosis;
 import dev.koru.agent.storage.AgentStorage;
 import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.wire.DownloadStatus;
 import dev.koru.protocol.wire.RobotStatus;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -30,7 +31,8 @@ final class StatusPublisher {
     }
 
     /** {@code progress} applies unless the robot's disk, slots or control process have a problem. */
-    void publishStatus(String stagedDigest, boolean knownGoodOutdated, Diagnosis progress) {
+    void publishStatus(
+            String stagedDigest, Optional<DownloadStatus> download, boolean knownGoodOutdated, Diagnosis progress) {
         Optional<Diagnosis> storageProblem = storage.findFailure()
                 .map(cause -> new Diagnosis(RobotStatus.Condition.CONDITION_STORAGE_FAILED, cause));
         Diagnosis diagnosis = state.getKnownGoodDigest() == null || knownGoodOutdated
@@ -41,8 +43,9 @@ final class StatusPublisher {
                                         : ControlProcess.NO_MODEL_REASON)
                                 + formatCause(storageProblem.orElse(progress)))
                 : findProblem(storageProblem).orElse(progress);
-        status = diagnosis.applyTo(RobotStatus.newBuilder()
-                .setConfirmedStamp(
+        RobotStatus.Builder next = RobotStatus.newBuilder();
+        download.ifPresent(next::setDownload);
+        status = diagnosis.applyTo(next.setConfirmedStamp(
                         monitor.hasCompletedReverts() ? state.getState().getHighestStamp() : status.getConfirmedStamp())
                 .setRunningModelId(toModelId(monitor.getRunningDigest()))
                 .setKnownGoodModelId(toModelId(state.getKnownGoodDigest()))

@@ -255,6 +255,11 @@ public final class ModelDirectory implements ModelSource {
         }
 
         @Override
+        public boolean isPaused() {
+            return listener.isPaused();
+        }
+
+        @Override
         public boolean isBackground() {
             return listener.isBackground();
         }

@@ -365,7 +365,7 @@ class ModelTransferTest {
             throws IOException {
         Environment environment = machine.start();
         List<NodeAddress> servers = Stream.of(serverNames)
-                .map(name -> new NodeAddress(name, name, 0))
+                .map(name -> new NodeAddress(name.equals("gateway") ? "" : name, name, 0))
                 .toList();
         return new ModelDownloader.Context(
                 ModelStore.open(environment.getDisk()),
@@ -555,6 +555,31 @@ class ModelTransferTest {
         assertStored(robot, stored);
         assertThat(servedBytes).isLessThan(content.length * 2 / 5);
         assertThat(downloader.getReceivedBytes() - initialBytes).isLessThan(content.length * 2L / 5);
+    }
+
+    @Test
+    void robotsReturnToASiteCacheAfterItsRestart() throws IOException {
+        startOrigin("gateway");
+        SimulatedMachine cache = simulation.addMachine("cache");
+        startCache(cache, "gateway");
+        maxServedBytes = 0;
+        List<CompletableFuture<Boolean>> downloads = new ArrayList<>();
+        for (int index = 0; index < 10; index++) {
+            downloads.add(startDownload(simulation.addMachine("robot" + index), content.length, "cache", "gateway"));
+        }
+
+        for (int step = 0; step < 2000 && !downloads.stream().allMatch(CompletableFuture::isDone); step++) {
+            maxServedBytes += content.length / 400;
+            simulation.runFor(Duration.ofMillis(250));
+            if (step == 20) {
+                cache.kill();
+            } else if (step == 28) {
+                startCache(cache, "gateway");
+            }
+        }
+
+        assertThat(downloads).allMatch(CompletableFuture::isDone);
+        assertThat(servedBytes).isLessThan(3 * content.length);
     }
 
     @Test

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param siteCaches a change lists only the caches to add, move or remove
  * @param dashboardUrl the address in webhook links, such as that of a load balancer; empty for the leader's own
  * @param nodeFailureTimeoutSeconds how long an ingest node may be down before its replicas move; 0 to never move them
+ * @param siteDownloadRates the sites with a limit of their own; absent if there are none. A change lists only those to set or remove
  */
 public record Settings(
         @Nullable Integer grantTtlMillis,
@@ -25,7 +26,8 @@ public record Settings(
         @Nullable Integer reportRetentionDays,
         List<SiteCacheAddress> siteCaches,
         @Nullable String dashboardUrl,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer nodeFailureTimeoutSeconds) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer nodeFailureTimeoutSeconds,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SiteDownloadRate> siteDownloadRates) {
     private static final int MAX_HOST_LENGTH = 253;
 
     public Settings {
@@ -41,6 +43,26 @@ public record Settings(
             Validation.require(
                     isOrigin(dashboardUrl), "dashboard_url must have the form https://HOST or https://HOST:PORT");
         }
+    }
+
+    /** Creates a change that leaves the sites' download rates as they are. */
+    public Settings(
+            @Nullable Integer grantTtlMillis,
+            @Nullable Integer siteActivationsPerSecond,
+            @Nullable Long siteDownloadBytesPerSecond,
+            @Nullable Integer reportRetentionDays,
+            List<SiteCacheAddress> siteCaches,
+            @Nullable String dashboardUrl,
+            @Nullable Integer nodeFailureTimeoutSeconds) {
+        this(
+                grantTtlMillis,
+                siteActivationsPerSecond,
+                siteDownloadBytesPerSecond,
+                reportRetentionDays,
+                siteCaches,
+                dashboardUrl,
+                nodeFailureTimeoutSeconds,
+                List.of());
     }
 
     /** Creates a change that leaves the other settings as they are. */

@@ -12,9 +12,11 @@ import dev.koru.api.fleet.ModelChange;
 import dev.koru.api.model.BaselineRequest;
 import dev.koru.api.model.FileRange;
 import dev.koru.api.model.LabelRequest;
+import dev.koru.api.model.ModelDownloads;
 import dev.koru.api.model.ModelInfo;
 import dev.koru.api.model.ModelRegistration;
 import dev.koru.api.model.PendingUpload;
+import dev.koru.api.model.PrefetchRequest;
 import dev.koru.api.model.RecallRequest;
 import dev.koru.api.model.UploadResult;
 
@@ -84,6 +86,20 @@ public final class ModelEndpoints {
             NoParameters.class,
             PendingUpload.class,
             "Delete the files of an unfinished upload");
+    public static final Endpoint<PrefetchRequest, ModelInfo> PREFETCH_MODEL = Endpoint.of(
+            ACTION,
+            "/models/{name}/prefetch",
+            OPERATOR,
+            PrefetchRequest.class,
+            ModelInfo.class,
+            "Have robots store a model ahead of its rollout");
+    public static final Endpoint<NoParameters, ModelDownloads> GET_DOWNLOADS = Endpoint.of(
+            READ,
+            "/models/{name}/downloads",
+            VIEWER,
+            NoParameters.class,
+            ModelDownloads.class,
+            "Show how far the robots are with the download of a model");
 
     private ModelEndpoints() {}
 }

@@ -1,5 +1,6 @@
 package dev.koru.api.rollout;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param testsLeftToWatch tests that have too few events for any stage to certify
  * @param estimatedFalseRollbackRate the probability of rolling back a good model that the randomization tests share
  * @param notes calibration results and limitations, in operators' terms
+ * @param canaryTransfer the downloads that precede the first stage; only before the rollout has started
+ * @param fleetTransfer the downloads of all target robots; only before the rollout has started
  */
 public record RolloutPlan(
         String name,
@@ -28,9 +31,11 @@ public record RolloutPlan(
         List<UnwatchedCohort> unwatchedCohorts,
         List<PlannedTest> testsLeftToWatch,
         @Nullable Double estimatedFalseRollbackRate,
-        List<String> notes) {
-    /** Returns this plan with {@code addedNotes} after its own. */
-    public RolloutPlan withNotes(List<String> addedNotes) {
+        List<String> notes,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Transfer canaryTransfer,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Transfer fleetTransfer) {
+    /** Returns this plan with {@code addedNotes} after its own, and with its transfers. */
+    public RolloutPlan withEstimates(List<String> addedNotes, Transfer toCanaries, Transfer toFleet) {
         return new RolloutPlan(
                 name,
                 modelDigest,
@@ -42,8 +47,22 @@ public record RolloutPlan(
                 unwatchedCohorts,
                 testsLeftToWatch,
                 estimatedFalseRollbackRate,
-                Stream.concat(notes.stream(), addedNotes.stream()).toList());
+                Stream.concat(notes.stream(), addedNotes.stream()).toList(),
+                toCanaries,
+                toFleet);
     }
+
+    /**
+     * An upper bound on the downloads at the site whose uplink needs longest. Compression and deltas reduce it.
+     *
+     * @param robotBytes the size of the files that one of its robots lacks
+     * @param siteBytes the sum over its robots, or with a site cache each file once
+     * @param bytesPerSecond the site's download rate
+     * @param rateAssumed whether the site has no download rate, so that 100 Mbit/s is assumed
+     * @param seconds the time that the bytes need at that rate
+     */
+    public record Transfer(
+            String site, long robotBytes, long siteBytes, long bytesPerSecond, boolean rateAssumed, double seconds) {}
 
     /**
      * One stage of a plan.

@@ -10,6 +10,7 @@ import dev.koru.api.model.ModelInfo;
 import dev.koru.api.model.PendingUpload;
 import dev.koru.api.model.RecallRequest;
 import dev.koru.cli.common.ApiCommand;
+import dev.koru.cli.common.DownloadText;
 import dev.koru.cli.common.PageOptions;
 import dev.koru.cli.common.PreviewOptions;
 import dev.koru.cli.common.ReasonOption;
@@ -30,6 +31,8 @@ import picocli.CommandLine.Parameters;
             RegisterCommand.class,
             ModelCommand.ListModels.class,
             ModelCommand.Baseline.class,
+            PrefetchCommand.class,
+            ModelCommand.Downloads.class,
             ModelCommand.Label.class,
             ModelCommand.Recall.class,
             ModelCommand.Delete.class,
@@ -85,6 +88,21 @@ public final class ModelCommand {
                         client.call(ModelEndpoints.SET_BASELINE.forName(model), request),
                         baseline -> "The selected cohorts without a known-good model now have " + baseline.name());
             }
+        }
+    }
+
+    @Command(name = "downloads", description = "Show how far each site's robots are with the download of a model.")
+    static final class Downloads extends ModelTargetCommand {
+        @Override
+        protected void execute(KoruClient client) {
+            output.printResult(
+                    client.call(ModelEndpoints.GET_DOWNLOADS.forName(model)),
+                    downloads -> DownloadText.formatProgress(downloads.total()) + "\n"
+                            + TextFormats.formatSection(
+                                    "Sites",
+                                    downloads.sites().stream()
+                                            .map(site -> site.site() + ": " + DownloadText.formatProgress(site))
+                                            .toList()));
         }
     }
 

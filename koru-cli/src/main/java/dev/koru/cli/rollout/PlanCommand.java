@@ -6,6 +6,7 @@ import dev.koru.api.rollout.Evidence;
 import dev.koru.api.rollout.RolloutPlan;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.cli.common.ApiCommand;
+import dev.koru.cli.common.DownloadText;
 import dev.koru.cli.common.FleetNames;
 import dev.koru.cli.common.TextFormats;
 import dev.koru.cli.common.TextTable;
@@ -16,6 +17,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -92,6 +95,18 @@ final class PlanCommand extends ApiCommand {
                         RolloutText.truncateList(plan.testsLeftToWatch().stream()
                                 .map(PlanCommand::formatTest)
                                 .toList()))
+                + TextFormats.formatSection(
+                        "Downloads, at the slowest site",
+                        Stream.concat(
+                                        formatTransfer("First stage: ", plan.canaryTransfer()),
+                                        formatTransfer("All stages: ", plan.fleetTransfer()))
+                                .toList())
                 + TextFormats.formatSection("Notes", plan.notes());
+    }
+
+    private static Stream<String> formatTransfer(String label, RolloutPlan.@Nullable Transfer transfer) {
+        return Stream.ofNullable(transfer)
+                .filter(bound -> bound.seconds() >= 1)
+                .map(bound -> label + DownloadText.formatTransfer(bound));
     }
 }

@@ -6,6 +6,7 @@ import dev.koru.api.access.EnrollmentApi;
 import dev.koru.api.cluster.ClusterApi;
 import dev.koru.api.fleet.FleetApi;
 import dev.koru.api.metric.MetricApi;
+import dev.koru.api.model.DownloadApi;
 import dev.koru.api.model.ModelApi;
 import dev.koru.api.model.UploadApi;
 import dev.koru.api.policy.PolicyApi;
@@ -19,6 +20,7 @@ public record ApiServices(
         FleetApi fleet,
         ModelApi models,
         UploadApi uploads,
+        DownloadApi downloads,
         RolloutApi rollouts,
         ReportApi reports,
         MetricApi metrics,

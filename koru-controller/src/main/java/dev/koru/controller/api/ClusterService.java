@@ -12,6 +12,7 @@ import dev.koru.api.cluster.RegionAssignment;
 import dev.koru.api.cluster.RepairRequest;
 import dev.koru.api.cluster.Settings;
 import dev.koru.api.cluster.SiteCacheAddress;
+import dev.koru.api.cluster.SiteDownloadRate;
 import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.endpoint.Endpoint;
 import dev.koru.cluster.NodeContext;
@@ -220,6 +221,10 @@ public final class ClusterService implements ClusterApi {
         Optional.ofNullable(changes.reportRetentionDays()).ifPresent(change::setReportRetentionDays);
         Optional.ofNullable(changes.dashboardUrl()).ifPresent(change::setDashboardUrl);
         Optional.ofNullable(changes.nodeFailureTimeoutSeconds()).ifPresent(change::setNodeFailureTimeoutSeconds);
+        for (SiteDownloadRate rate : changes.siteDownloadRates()) {
+            var entry = change.addSiteDownloadRatesBuilder().setSiteName(rate.site());
+            Optional.ofNullable(rate.bytesPerSecond()).ifPresent(entry::setBytesPerSecond);
+        }
         changes.siteCaches()
                 .forEach(cache -> change.addSiteCachesBuilder()
                         .setRobotName(cache.robotId())
@@ -233,6 +238,9 @@ public final class ClusterService implements ClusterApi {
                                         StoredDocuments.formatAuditDetail(changes))
                                 .setChangeSettings(change),
                         state -> {
+                            if (change.getSiteDownloadRatesCount() > 0) {
+                                DownloadService.checkSupport(state, "site_download_rates");
+                            }
                             if (change.hasNodeFailureTimeoutSeconds()) {
                                 checkPlacementSupport(state, "node_failure_timeout_seconds");
                             }
@@ -317,6 +325,9 @@ public final class ClusterService implements ClusterApi {
                         .map(cache -> SiteCacheAddress.of(cache.getRobotName(), cache.getHost(), cache.getBasePort()))
                         .toList(),
                 settings.getDashboardUrl(),
-                (int) ReplacementPlanner.getTimeout(settings).toSeconds());
+                (int) ReplacementPlanner.getTimeout(settings).toSeconds(),
+                settings.getSiteDownloadRatesList().stream()
+                        .map(rate -> new SiteDownloadRate(rate.getSiteName(), rate.getBytesPerSecond()))
+                        .toList());
     }
 }

@@ -100,6 +100,7 @@ record RobotStatusReader(PartitionCaller partitions, ControllerState state, Assi
     private static RobotStatusPage mergePages(RobotStatusPage first, RobotStatusPage second) {
         return first.toBuilder()
                 .addAllRobots(second.getRobotsList())
+                .addAllDownloads(second.getDownloadsList())
                 .setMatchCount(first.getMatchCount() + second.getMatchCount())
                 .build();
     }

@@ -17,6 +17,7 @@ import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.controller.gate.GateRunner;
 import dev.koru.controller.gate.PartitionTracker;
+import dev.koru.controller.model.TransferEstimator;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.service.LocalObservation;
 import java.util.List;
@@ -36,9 +37,11 @@ public final class RolloutService implements RolloutApi {
             PartitionCaller partitions,
             PartitionTracker tracker,
             Supplier<LocalObservation> observer,
-            long maxHeapBytes) {
+            long maxHeapBytes,
+            TransferEstimator transfers) {
         queries = new RolloutQueries(requests, gateRunner, partitions, tracker, observer);
-        starter = new RolloutStarter(requests, queries, gateRunner, partitions, new RolloutHeapLimit(maxHeapBytes));
+        starter = new RolloutStarter(
+                requests, queries, gateRunner, partitions, new RolloutHeapLimit(maxHeapBytes), transfers);
         commands = new RolloutCommands(requests, queries, gateRunner);
         reverts = new RevertService(requests, queries);
     }

@@ -11,6 +11,7 @@ import dev.koru.controller.gate.FreezeWindows;
 import dev.koru.controller.gate.GatePlans;
 import dev.koru.controller.gate.GateRunner;
 import dev.koru.controller.gate.PlanDescriber;
+import dev.koru.controller.model.TransferEstimator;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.policy.Policies;
 import dev.koru.controller.proto.Command;
@@ -25,7 +26,10 @@ import dev.koru.controller.state.StartValidator;
 import dev.koru.controller.state.StoredDocuments;
 import dev.koru.gate.design.Planner;
 import dev.koru.gate.proto.GatePlan;
+import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.ModelManifest;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -41,13 +45,16 @@ final class RolloutStarter {
     private final GateRunner gateRunner;
     private final PartitionCaller partitions;
     private final RolloutHeapLimit heapLimit;
+    private final TransferEstimator transfers;
 
     RolloutStarter(
             RequestExecutor requests,
             RolloutQueries queries,
             GateRunner gateRunner,
             PartitionCaller partitions,
-            RolloutHeapLimit heapLimit) {
+            RolloutHeapLimit heapLimit,
+            TransferEstimator transfers) {
+        this.transfers = transfers;
         this.heapLimit = heapLimit;
         this.requests = requests;
         this.queries = queries;
@@ -58,8 +65,23 @@ final class RolloutStarter {
     CompletableFuture<RolloutPlan> planRollout(RolloutSpec spec) {
         return requests.readState()
                 .thenCompose(state -> createRollout(state, spec, false, true)
-                        .thenApply(start -> StoredDocuments.readPlan(start.getRollout())
-                                .withNotes(Policies.describeViolations(state, start.getRollout()))));
+                        .thenApplyAsync(start -> describePlan(state, start.getRollout()), requests.getBulkWorker()));
+    }
+
+    private RolloutPlan describePlan(ControllerState state, RolloutRecord rollout) {
+        RolloutPlan plan = StoredDocuments.readPlan(rollout);
+        List<String> notes = new ArrayList<>(Policies.describeViolations(state, rollout));
+        if (Releases.hasListingFile(rollout.getModel())) {
+            notes.add(
+                    "Agents of feature level 6 cannot download this release. They keep their model until they are upgraded.");
+        }
+        return plan.withEstimates(
+                notes,
+                transfers.estimateTransfer(
+                        state,
+                        rollout.getModel(),
+                        Cohorts.toSet(plan.stages().get(0).addedCohortIds())),
+                transfers.estimateTransfer(state, rollout.getModel(), Cohorts.toSet(rollout.getTargetCohortIdsList())));
     }
 
     CompletableFuture<RolloutStatus> startRollout(MutationContext context, RolloutSpec spec) {

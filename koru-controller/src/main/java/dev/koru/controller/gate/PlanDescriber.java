@@ -56,7 +56,9 @@ public final class PlanDescriber {
                                                                 event.getMetric()
                                                                         .getName())),
                                 forecast.notes().stream())
-                        .toList());
+                        .toList(),
+                null,
+                null);
     }
 
     private static RolloutPlan.PlannedStage describeStage(

@@ -130,6 +130,11 @@ final class TokenScope {
                         .filter(none -> command.getOperation().getAction().equals(AuditLog.POST_INCIDENTS_ACTION));
             case REGISTER_MODEL ->
                 command.getRegisterModel().getBaseline() ? Optional.empty() : Optional.of(new BitSet());
+            case CHANGE_PREFETCHES ->
+                Optional.of(Cohorts.unite(
+                        Cohorts.toSet(command.getChangePrefetches().getAdded().getCohortIdsList()),
+                        Cohorts.toSet(
+                                command.getChangePrefetches().getCancelled().getCohortIdsList())));
             case SET_BASELINE ->
                 Optional.of(Cohorts.toSet(command.getSetBaseline().getCohortIdsList()));
             case START_ROLLOUT ->

@@ -33,7 +33,10 @@ final class ViewBuilder {
                         == previousState.getSettings().getFeatureLevel()
                 && state.getLineages().equals(previousState.getLineages());
         boolean sameInventory = state.getInventory().equals(previousState.getInventory());
-        boolean sameAssignments = unchanged && sameInventory;
+        boolean sameAssignments = unchanged
+                && sameInventory
+                && state.getPrefetchesList().equals(previousState.getPrefetchesList())
+                && (state.getPrefetchesCount() == 0 || state.getModelsList().equals(previousState.getModelsList()));
         previousState = state;
         view = new ClusterView(
                 state.getStamp(),

@@ -10,6 +10,7 @@ import dev.koru.controller.proto.GrantBound;
 import dev.koru.protocol.wire.ClusterSettings;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.SiteCache;
+import dev.koru.protocol.wire.SiteDownloadRate;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Port;
 import java.util.LinkedHashSet;
@@ -76,8 +77,20 @@ final class ClusterControl {
         if (change.hasNodeFailureTimeoutSeconds()) {
             settings.setNodeFailureTimeoutSeconds(change.getNodeFailureTimeoutSeconds());
         }
+        changeDownloadRates(state.getInventory().getTable(), settings, change.getSiteDownloadRatesList());
         changeSiteCaches(state.getInventory().getTable(), settings, change.getSiteCachesList());
         state.setSettings(settings);
+    }
+
+    private static void changeDownloadRates(
+            FleetTable fleet, ClusterSettings.Builder settings, List<SiteDownloadRate> changes) {
+        Cohorts.checkSites(
+                fleet, changes.stream().map(SiteDownloadRate::getSiteName).toList());
+        Map<String, SiteDownloadRate> rates = new TreeMap<>();
+        Stream.concat(settings.getSiteDownloadRatesList().stream(), changes.stream())
+                .forEach(rate -> rates.put(rate.getSiteName(), rate));
+        rates.values().removeIf(rate -> !rate.hasBytesPerSecond());
+        settings.clearSiteDownloadRates().addAllSiteDownloadRates(rates.values());
     }
 
     private static void changeSiteCaches(FleetTable fleet, ClusterSettings.Builder settings, List<SiteCache> changes) {

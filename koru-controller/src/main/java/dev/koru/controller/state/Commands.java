@@ -90,6 +90,7 @@ public final class Commands {
             case COMMIT_IMPORT -> InventoryControl.commitImport(transaction, command.getCommitImport());
             case ANNOUNCE_MODEL -> ModelControl.announceModel(transaction, command.getAnnounceModel());
             case WITHDRAW_MODEL -> ModelControl.removeAnnouncement(transaction.getState(), command.getWithdrawModel());
+            case CHANGE_PREFETCHES -> Prefetches.changePrefetches(transaction, command.getChangePrefetches());
             case REGISTER_MODEL -> ModelControl.registerModel(transaction, command.getRegisterModel());
             case SET_BASELINE -> ModelControl.setBaseline(transaction, command.getSetBaseline());
             case RECALL_MODEL -> ModelControl.recallModel(transaction, command.getRecallModel());

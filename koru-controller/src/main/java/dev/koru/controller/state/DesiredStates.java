@@ -38,6 +38,7 @@ public final class DesiredStates {
     private record Inputs(
             int lineageIndex,
             @Nullable Participation promoted,
+            int prefetchIndex,
             @Nullable Participation active) {}
 
     private DesiredStates() {}
@@ -54,12 +55,17 @@ public final class DesiredStates {
                 addParticipations(state, index, promoted);
             }
         }
+        int[] prefetchIndexes = Prefetches.indexCohorts(state, promoted.length);
         Assignments.Builder assignments = Assignments.newBuilder();
         Map<Inputs, Integer> indexesByInputs = new HashMap<>();
         Map<DesiredState, Integer> indexesByState = new LinkedHashMap<>();
         for (int cohortId = 0; cohortId < promoted.length; cohortId++) {
             assignments.addCohortStateIndexes(indexesByInputs.computeIfAbsent(
-                    new Inputs(table.getCohortLineageIndexes(cohortId), promoted[cohortId], active[cohortId]),
+                    new Inputs(
+                            table.getCohortLineageIndexes(cohortId),
+                            promoted[cohortId],
+                            prefetchIndexes[cohortId],
+                            active[cohortId]),
                     inputs -> indexesByState.computeIfAbsent(
                             buildState(state, inputs), absent -> indexesByState.size())));
         }
@@ -130,6 +136,8 @@ public final class DesiredStates {
         Lineage saved = state.getLineages().getLineages(inputs.lineageIndex);
         Lineage lineage = probed ? Lineages.demoteKnownGood(saved) : saved;
         DesiredState.Builder desired = describeLineage(state, lineage).setReverted(!probed && saved.getReverted());
+        desired.setReportsDownloads(FeatureLevels.supportsDownloadControl(state.getSettings()));
+        Prefetches.addPrefetch(state, inputs.prefetchIndex, saved, desired);
         if (promoted != null) {
             desired.setWatched(Rollouts.isWatched(state.getRollouts(promoted.rolloutIndex)))
                     .setFrozen(promoted.frozen && !lineage.getReverted());

@@ -30,7 +30,7 @@ public final class ApiRoutes {
                 call -> runningRequests.fetchState(call.request().idempotencyKey(), controller.cluster()));
         UploadHandlers uploads = new UploadHandlers(controller);
         FleetRoutes.bindEndpoints(router, controller.fleet(), uploads);
-        ModelRoutes.bindEndpoints(router, controller.models(), controller.uploads(), uploads);
+        ModelRoutes.bindEndpoints(router, controller, uploads);
         RolloutRoutes.bindEndpoints(router, controller.rollouts());
         ReportRoutes.bindEndpoints(router, controller.reports(), uploads);
         MetricRoutes.bindEndpoints(router, controller.metrics());

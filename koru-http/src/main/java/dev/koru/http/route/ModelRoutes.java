@@ -1,14 +1,23 @@
 package dev.koru.http.route;
 
+import dev.koru.api.ControllerApi;
 import dev.koru.api.endpoint.ModelEndpoints;
+import dev.koru.api.model.DownloadApi;
 import dev.koru.api.model.ModelApi;
 import dev.koru.api.model.UploadApi;
 
-/** Connects the {@link ModelEndpoints} to the {@link ModelApi}. */
+/** Connects the {@link ModelEndpoints} to the controller. */
 final class ModelRoutes {
     private ModelRoutes() {}
 
-    static void bindEndpoints(EndpointRouter router, ModelApi models, UploadApi pending, UploadHandlers uploads) {
+    static void bindEndpoints(EndpointRouter router, ControllerApi controller, UploadHandlers uploads) {
+        ModelApi models = controller.models();
+        UploadApi pending = controller.uploads();
+        DownloadApi downloads = controller.downloads();
+        router.bind(
+                ModelEndpoints.PREFETCH_MODEL,
+                call -> downloads.prefetchModel(call.context(), call.name(), call.request()));
+        router.bind(ModelEndpoints.GET_DOWNLOADS, call -> downloads.getDownloads(call.name()));
         router.bindList(ModelEndpoints.LIST_MODELS, call -> models.listModels(call.request()));
         router.bindList(ModelEndpoints.PREVIEW_BASELINE, call -> models.previewBaseline(call.name(), call.request()));
         router.bind(ModelEndpoints.LABEL_MODEL, call -> models.labelModel(call.context(), call.name(), call.request()));

@@ -129,15 +129,20 @@ public final class RobotQueries {
         RobotFilter filter = new RobotFilter(query, state);
         int matchCount = 0;
         List<RobotState> matches = new ArrayList<>();
+        DownloadCounter downloads = new DownloadCounter(query.getDownloadModelId(), state.gateways);
         for (List<RobotState> group : selectGroups(query)) {
             List<RobotState> selected = filter.selectRobots(group);
+            if (query.hasDownloadModelId()) {
+                selected.forEach(downloads::addRobot);
+            }
             matchCount += selected.size();
             if (query.getLimit() > 0) {
                 matches.addAll(selected);
             }
         }
         matches.sort(Comparator.comparingInt(robot -> robot.id));
-        RobotStatusPage.Builder page = RobotStatusPage.newBuilder().setMatchCount(matchCount);
+        RobotStatusPage.Builder page =
+                RobotStatusPage.newBuilder().setMatchCount(matchCount).addAllDownloads(downloads.listCohorts());
         fillPage(
                         matches,
                         query.getStartRobotId(),
