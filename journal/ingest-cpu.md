@@ -240,3 +240,21 @@ summing and packing for both systems, and compression for Kafka. JIT compilation
 |---|---|---|
 | 42,000 robots, 420,000 reports/s, on two cores, 75 s after 180 s of warm-up | 0.43 | 56 ms |
 | `--robots 125000 --reports-per-second 1250000`, on four cores, 60 s after 150 s | 1.49 | 206 ms |
+
+## Many small batches
+
+At 1,000,000 robots, a partition gets 1,300 summary batches a second, of 24 rows each. `benchmarks/ingest` was patched to 132 gateways, 31,000 frames/s of 20 reports, and rare
+events. On four shared cores its three replicas used 0.68 to 0.70 cores: 22 µs per frame against a floor of 5, and 1.1 µs per report. By async-profiler, the partition threads had 61%, of which parsing entries
+was a quarter and the cache misses of the counter a third. The compilers had 16%.
+
+| Change by itself | Measurement | Result | Kept |
+|---|---|---|---|
+| Java 25 with compact object headers | That benchmark, alternately, cores | 0.69 and 0.75, against 0.70 and 0.68 | No |
+| Visit the gateways only when a deadline can have passed | Two entries of 24 rows with eight metrics: 37.6 and 40.2 µs, 38.8 kB before | 38.1 and 38.2 µs, which is within the noise | Yes: it had 2% of the profile |
+| Unpack columns without buffers | The same | 34.3 and 40.2 µs, 32.6 kB | Yes |
+| Parse each list of names once | The same | 38.2 and 32.7 µs, 35.9 kB | Yes |
+| Those three together | The same | 31.2 and 32.4 µs, 29.6 kB | |
+| Also no urgent batch for an event that went straight to the controllers | `limits/storm.yaml` with 2,000 robots and the customer's events per second, alternately: cores of the threads that batch, replicate and apply | 0.18 and 0.21, against 0.29 and 0.34. The freshness p99 rose from 121 to 138 ms | Yes |
+| Count updates take at most a tenth of the leader's thread | | Not measured by itself. With an event in most summaries they had 26 to 35% of it | Yes |
+
+What remains: a status costs 4 µs, because it rewrites the timeline even if the model is unchanged. The leader parses each batch twice. `PartitionCounter` follows four pointers per summary.

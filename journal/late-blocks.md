@@ -37,3 +37,19 @@ AMD EPYC core. One run each.
 - A block without events and named metrics is scored from the sums that the gateway computed. It was decoded three times.
 - All columns rebuild at most 8,000 robots' snapshot messages a second, and the rest at a capture. Each costs about 1.5 µs, and was paid for every irregular block.
 - The split remains more expensive, because it stores two blocks. Only a queue between 8 and 10 s long causes it.
+
+## At 100,000 robots
+
+`load/growth-100k.yaml` with `live.releases=[scripted]`, `history.duration=1d` and `effects.0.onset=30s`, seeds 9201 to 9203, alternately on one machine of 32 AMD EPYC cores.
+The threads' CPU time is that of the whole run, from `/proc`. No run had a violation. The host delayed the first run of `7ed38c35`.
+
+| | `7ed38c35` | `4b617b3c` | Required |
+|---|---|---|---|
+| Reports/s | 957,800; 957,400; 958,400 | 958,800; 958,600; 958,900 | 950,000: met |
+| Freshness p99, ms | 497; 179; 289 | 501; 441; 437 | 250: **missed** |
+| Partition threads, µs per report | 1.19; 0.93; 0.96 | 1.31; 1.23; 1.27 | No more: **missed** |
+| All servers in the storm, cores | 5.7; 5.1; 5.3 | 6.0; 5.8; 5.9 | |
+| `evidence_to_revert`, ms | 1,754; 666; 707 | 1,016; 1,303; 1,654 | |
+
+`9eedafde` had needed 3.05 µs, for 756,000 reports/s. Between the waves of the storm, the p99 of each 5 s was 132 to 186 ms, against 101 to 117. The rest of the p99 comes from the rollback's wave
+of statuses, in which the simulated robots also lagged by 0.6 to 1.0 s. `4b617b3c` counts activations as well.

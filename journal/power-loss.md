@@ -39,3 +39,12 @@ as in the small runs and competes with the handshakes for cores. A single optimi
 checked. In the small runs the partition had its leader about 4 s after the controllers, which went unnoticed beside the handshakes.
 
 The same commit used 3.82 cores with twelve metrics, against 3.40 before, in one run each. Whether the compiler limit causes that was not measured.
+
+## The partition's share
+
+`limits/restart-all.yaml` with 3,500 robots on four cores, which three servers and the robots saturate. In the first 15 s, the servers' samples were 31% compilers, 20% start-up, 18% handshakes
+and frames, and 9% partition threads, which replayed the whole log because no snapshot was due before 64 MB. The partition must publish once before a restarted controller accepts counters.
+
+A small state is now saved after twice its size. That gained nothing here that the noise would show: the first order came 20.7 and 19.8 s after the start, against 20.7 and 21.7, and
+`onset_to_revert` was 30.6 and 31.8 s, against 24.0 and 31.1. The last robots had yet to connect. It was kept because it bounds the replay where cores are free, which is not measured.
+Three replicas with 42,000 robots and named metrics, alone on those cores, answered 7.6 s after their start.

@@ -69,3 +69,8 @@ A replica with a storage problem stopped the partition's raw reports, because it
 | **It discards those that a majority has written** | Chosen. It repairs them like lost files. Reports stop if no healthy majority exists, or at five unwritten segments |
 
 The test also showed that leadership returned every 10 s to a preferred node whose disk had stalled. Each attempt blocked the partition for 600 ms.
+
+## A whole cluster
+
+`regions/replay.yaml` with 2,000 robots (seed 5, one run, four cores): 5.4 million late reports were stored in 13.8 s, with a freshness p99 of 523 ms and no violation. The robots spread their
+backlogs over 10 s, so this does not show the highest rate.
