@@ -74,7 +74,7 @@ class AlarmDelegationTest {
 
         // The leader withdraws the model at once. Its random draws decide when that becomes a rollback.
         cluster.runSeconds(2);
-        assertThat(listDesiredDigests()).isNotEqualTo(promotedDigests);
+        assertThat(listDesiredDigests()).doesNotContainAnyElementsOf(promotedDigests);
         cluster.runSeconds(1);
         assertThat(edge.getReceivedOrders()).isNotEmpty();
     }
