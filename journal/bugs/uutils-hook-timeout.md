@@ -16,10 +16,17 @@ The agent's other uses of coreutils, checked with uutils 0.0.17:
 | `timeout` and `cat` in the log relay | [Replaced](log-relay-loses-lines.md) |
 | `sha256sum`, `sleep`; the launchers' `readlink`, `dirname`, `sort` and `head` | No difference |
 
+**Detached programs.** A second model tester started the switch program with `setsid -f`, or as `(timeout 60 PROGRAM &)`. It had lost its parent and left the group, so it survived
+and activated the rolled-back model. Each run of a hook now has a random `KORU_HOOK_RUN_ID`, and both kills include the processes that have it. Matching the session would miss `setsid`,
+and Bash cannot become a subreaper. A detached program that clears its environment still escapes.
+
+**Open: failed hooks.** A hook that exits with an error leaves its programs running, and one of them activated the rolled-back model too. Killing them was rejected: a hook that fails may have
+restarted the old model's program, and the idempotent `activate` that follows need not start it again. The expected failure is `HookRunnerTest.programOfAFailedHookIsKilled`.
+
 **Ignored signals.** Under `nohup`, the watchdog's hooks ignored SIGHUP. GNU's `timeout` had hidden that for the others. Neither the JVM nor a shell can restore a signal that was
 ignored at its start. An interactive Bash restores SIGHUP alone, but competes for the terminal, and JNA needs a writable directory for its library. Hooks now start through
 `env --default-signal`. Where `env` lacks that option (GNU before 8.31, uutils 0.0.17), they inherit what the agent ignores, which under systemd is nothing.
 
-**Test.** `HookRunnerTest.timeoutKillsEveryProgramOfTheHook`, `AgentProcessTest.hookInheritsNoIgnoredSignal`, and `HookWatchdogTest`. `.ci/checks/uutils` repeats them with uutils.
+**Test.** `HookRunnerTest.timeoutKillsEveryProgramOfTheHook` and `cancellationKillsEveryProgramOfTheHook`, `AgentProcessTest.hookInheritsNoIgnoredSignal`, and `HookWatchdogTest`. `.ci/checks/uutils` repeats them with uutils.
 
 **Cost.** Three Bash processes for each running hook, instead of one `timeout`.

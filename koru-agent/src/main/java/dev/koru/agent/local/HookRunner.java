@@ -108,6 +108,8 @@ public final class HookRunner {
                 .redirectError(logRelay.openInput());
         builder.environment().putAll(variables);
         builder.environment().keySet().removeAll(NOTIFICATION_VARIABLES);
+        // With an id that the agent has inherited, the kill of a hook would include the agent.
+        builder.environment().remove(ProcessTrees.RUN_ID_VARIABLE);
         return builder;
     }
 

@@ -4,15 +4,21 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
 /** Finds and kills the processes of hooks and watchdogs through Linux's {@code /proc}. */
 final class ProcessTrees {
-    private record Entry(ProcessHandle process, long parentId, long groupId) {}
+    /** Unique to one run of a hook, so it identifies a program that has lost its parent and left the process group. */
+    static final String RUN_ID_VARIABLE = "KORU_HOOK_RUN_ID";
+
+    private record Entry(ProcessHandle process, long parentId, long groupId, long startTicks) {}
 
     private ProcessTrees() {}
 
@@ -28,26 +34,28 @@ final class ProcessTrees {
 
     /** Returns true if {@code process} was started with that value of the environment variable {@code name}. */
     static boolean hasVariable(ProcessHandle process, String name, String value) {
-        return readFile(process, "environ")
-                .filter(content -> List.of(content.split("\0")).contains(name + "=" + value))
-                .isPresent();
+        return readVariable(process, name).filter(value::equals).isPresent();
     }
 
     /**
-     * Kills {@code root}, its descendants and the process groups that they lead. It does nothing after {@code root} has
-     * exited, so the programs of a completed hook keep running.
+     * Kills {@code root}, its descendants, the process groups that they lead and the processes that share their
+     * {@link #RUN_ID_VARIABLE}. It does nothing after {@code root} has exited, so the programs of a completed hook keep
+     * running.
      */
     static void killTree(ProcessHandle root) {
-        if (!root.isAlive()) {
+        Optional<Entry> rootEntry = readEntry(root);
+        if (!root.isAlive() || rootEntry.isEmpty()) {
             return;
         }
+        Set<String> runIds = new HashSet<>();
         Set<Long> memberIds = new HashSet<>(Set.of(root.pid()));
         Set<ProcessHandle> killed = new HashSet<>();
         // A process can fork between a scan and its signal. The next scan finds the child by its group.
         boolean foundMember = true;
         while (foundMember) {
             foundMember = false;
-            for (ProcessHandle member : listMembers(memberIds)) {
+            for (ProcessHandle member :
+                    listMembers(memberIds, runIds, rootEntry.get().startTicks())) {
                 if (killed.add(member)) {
                     foundMember |= member.destroyForcibly();
                 }
@@ -55,16 +63,31 @@ final class ProcessTrees {
         }
     }
 
-    /** Extends {@code memberIds} by the children and group members of its processes, and returns those that exist. */
-    private static List<ProcessHandle> listMembers(Set<Long> memberIds) {
+    /**
+     * Extends {@code memberIds} by the children and group members of its processes and by those with one of {@code runIds},
+     * extends that by the members' ids, and returns the members that exist.
+     */
+    private static List<ProcessHandle> listMembers(Set<Long> memberIds, Set<String> runIds, long rootStartTicks) {
         List<Entry> entries = ProcessHandle.allProcesses()
                 .flatMap(process -> readEntry(process).stream())
                 .toList();
+        // Reading the environment of an unrelated process could block on its memory, so earlier ones are omitted.
+        Map<Entry, String> runIdsByEntry = new HashMap<>();
+        entries.stream()
+                .filter(entry -> entry.startTicks() >= rootStartTicks)
+                .forEach(entry -> readVariable(entry.process(), RUN_ID_VARIABLE)
+                        .ifPresent(runId -> runIdsByEntry.put(entry, runId)));
         for (int previousSize = 0; previousSize < memberIds.size(); ) {
             previousSize = memberIds.size();
             for (Entry entry : entries) {
-                if (memberIds.contains(entry.parentId()) || memberIds.contains(entry.groupId())) {
+                String runId = runIdsByEntry.get(entry);
+                if (memberIds.contains(entry.parentId())
+                        || memberIds.contains(entry.groupId())
+                        || runIds.contains(runId)) {
                     memberIds.add(entry.process().pid());
+                    if (runId != null) {
+                        runIds.add(runId);
+                    }
                 }
             }
         }
@@ -75,11 +98,21 @@ final class ProcessTrees {
     }
 
     private static Optional<Entry> readEntry(ProcessHandle process) {
-        // The fields after the parenthesized name are the state, the parent and the process group.
+        // The fields after the parenthesized name begin with the state, the parent and the process group. The 20th is
+        // the start time.
         return readFile(process, "stat")
-                .map(line -> line.substring(line.lastIndexOf(')') + 1).strip().split(" ", 4))
-                .filter(fields -> fields.length == 4)
-                .map(fields -> new Entry(process, Long.parseLong(fields[1]), Long.parseLong(fields[2])));
+                .map(line -> line.substring(line.lastIndexOf(')') + 1).strip().split(" "))
+                .filter(fields -> fields.length >= 20)
+                .map(fields -> new Entry(
+                        process, Long.parseLong(fields[1]), Long.parseLong(fields[2]), Long.parseLong(fields[19])));
+    }
+
+    private static Optional<String> readVariable(ProcessHandle process, String name) {
+        return readFile(process, "environ").stream()
+                .flatMap(content -> Stream.of(content.split("\0")))
+                .filter(variable -> variable.startsWith(name + "="))
+                .map(variable -> variable.substring(name.length() + 1))
+                .findFirst();
     }
 
     private static boolean runsIn(ProcessHandle process, Path directory) {

@@ -2,25 +2,44 @@
 # Precedes hook-supervisor.sh and hook-watchdog.sh. Timeouts and kills use only builtins, because the implementations of
 # "timeout" differ in which processes they signal.
 
-# As in ProcessTrees: kills process $1, its descendants and the process groups that they lead, unless $1 has exited.
-# They are stopped first, so that none forks or is reparented unseen.
+# Sets "fields" to those that follow the name in the file "stat" of process $1: the state at index 0, the parent at 1, the
+# process group at 2 and the start time at 19.
+read_stat_fields() {
+  local stat=
+  read -r -d '' stat <"/proc/$1/stat"
+  # shellcheck disable=SC2206
+  fields=(${stat##*) })
+  [[ -n $stat ]]
+}
+
+# Sets "run_id" to the entry of KORU_HOOK_RUN_ID in the environment of process $1, or returns 1.
+read_run_id() {
+  while read -r -d '' run_id; do
+    [[ $run_id != KORU_HOOK_RUN_ID=* ]] || return 0
+  done <"/proc/$1/environ"
+  return 1
+}
+
+# As in ProcessTrees: kills process $1, its descendants, the process groups that they lead and the processes that share
+# their KORU_HOOK_RUN_ID, unless $1 has exited. They are stopped first, so that none forks or is reparented unseen.
 kill_tree() {
   kill -STOP "$1" || return
-  local -A members=(["$1"]=1)
-  local file stat process_id found_member=1
+  local -A members=(["$1"]=1) run_ids=()
+  local directory process_id run_id found_member=1
   local -a fields
+  read_stat_fields "$1"
+  local start_time=${fields[19]}
   while ((found_member)); do
     found_member=0
-    for file in /proc/[0-9]*/stat; do
-      stat=
-      read -r -d '' stat <"$file"
-      process_id=${stat%% *}
-      # The fields after the parenthesized name are the state, the parent and the process group.
-      # shellcheck disable=SC2206
-      fields=(${stat##*) })
-      if [[ -n $stat && -z ${members[$process_id]} && -n ${members[${fields[1]}]}${members[${fields[2]}]} ]]; then
+    for directory in /proc/[0-9]*; do
+      process_id=${directory#/proc/}
+      [[ -z ${members[$process_id]} ]] || continue
+      read_stat_fields "$process_id" || continue
+      if [[ -n ${members[${fields[1]}]}${members[${fields[2]}]} ]] ||
+        { ((fields[19] >= start_time)) && read_run_id "$process_id" && [[ -n ${run_ids[$run_id]} ]]; }; then
         members[$process_id]=1
         kill -STOP "$process_id" && found_member=1
+        read_run_id "$process_id" && run_ids[$run_id]=1
       fi
     done
   done
@@ -34,6 +53,7 @@ wait_for_hook() {
     # A hook and its programs must not inherit ignored signals. Bash cannot restore those that the agent was started
     # with, as under nohup. The second shell is there because "env" takes a path with "=" for an assignment.
     trap - TERM INT HUP
+    read -r KORU_HOOK_RUN_ID </proc/sys/kernel/random/uuid && export KORU_HOOK_RUN_ID
     if env --default-signal true 2>/dev/null; then
       set -- env --default-signal bash -c 'exec -- "$@"' hook "$@"
     fi

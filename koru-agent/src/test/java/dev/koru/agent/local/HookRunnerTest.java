@@ -1,6 +1,7 @@
 package dev.koru.agent.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.testkit.Simulation;
 import java.io.IOException;
@@ -15,10 +16,23 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.FieldSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 @EnabledOnOs(OS.LINUX)
 class HookRunnerTest {
+    private static final Duration KILL_TIMEOUT = Duration.ofSeconds(15);
+
+    /** In the last two, the program has lost its parent and left the hook's process group. */
+    static final List<String> PROGRAM_STARTS = List.of(
+            "%s & wait",
+            "(%s &); sleep 600",
+            "setsid %s & wait",
+            "set -m; %s & kill -STOP $$",
+            "setsid -f %s; sleep 600",
+            "(set -m; %s &); sleep 600");
+
     @Test
     void hookCannotNotifyTheServiceManager() throws IOException {
         ProcessBuilder builder = createRunner(Path.of(""))
@@ -56,23 +70,83 @@ class HookRunnerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"%s & wait", "(%s &); sleep 600", "setsid %s & wait", "set -m; %s & kill -STOP $$"})
+    @FieldSource("PROGRAM_STARTS")
     @Timeout(60)
     void timeoutKillsEveryProgramOfTheHook(String script, @TempDir Path directory) throws Exception {
+        waitForExit(startHookWithProgram(script, directory, Duration.ofSeconds(2)));
+
+        assertThat(hasProgramExitedWithin(directory, KILL_TIMEOUT)).isTrue();
+    }
+
+    @ParameterizedTest
+    @FieldSource("PROGRAM_STARTS")
+    @Timeout(60)
+    void cancellationKillsEveryProgramOfTheHook(String script, @TempDir Path directory) throws Exception {
+        startHookWithProgram(script, directory, Duration.ofMinutes(1)).cancel();
+
+        assertThat(hasProgramExitedWithin(directory, KILL_TIMEOUT)).isTrue();
+    }
+
+    @Test
+    @Timeout(60)
+    void programOfACompletedHookOutlivesLaterHooks(@TempDir Path directory, @TempDir Path laterDirectory)
+            throws Exception {
+        waitForExit(startHookWithProgram("setsid -f %s", directory, Duration.ofMinutes(1)));
+        try {
+            startHookWithProgram("%s", laterDirectory, Duration.ofMinutes(1)).cancel();
+            waitForExit(startHookWithProgram("%s", laterDirectory, Duration.ofSeconds(2)));
+
+            assertThat(hasProgramExitedWithin(directory, Duration.ZERO)).isFalse();
+        } finally {
+            ProcessHandle.of(readProgramId(directory)).ifPresent(ProcessHandle::destroyForcibly);
+        }
+    }
+
+    @Test
+    @Timeout(60)
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void programOfAFailedHookIsKilled(@TempDir Path directory) throws Exception {
+        waitForExit(startHookWithProgram("%s & exit 1", directory, Duration.ofMinutes(1)));
+
+        boolean hasExited = hasProgramExitedWithin(directory, Duration.ofSeconds(1));
+        ProcessHandle.of(readProgramId(directory)).ifPresent(ProcessHandle::destroyForcibly);
+
+        assertAll(() -> assertThat(hasExited).isTrue());
+    }
+
+    /** Replaces {@code %s} in {@code script} with a program, and returns once that has written its process id. */
+    private static HookRunner.Execution startHookWithProgram(String script, Path directory, Duration timeout)
+            throws Exception {
+        Files.deleteIfExists(directory.resolve("program"));
         HookRunner.Execution hook = createRunner(directory)
                 .startHook(
-                        List.of("bash", "-c", script.formatted("sh -c 'echo $$ > program; exec sleep 600'")),
+                        List.of("bash", "-c", script.formatted("sh -c 'echo $$ > id; mv id program; exec sleep 90'")),
                         Map.of(),
-                        Duration.ofSeconds(2),
+                        timeout,
                         exitCode -> {});
-        ProcessHandle.of(hook.getProcessId()).orElseThrow().onExit().get();
-
-        Path programState =
-                Path.of("/proc", Files.readString(directory.resolve("program")).strip(), "cwd");
-        // A zombie has no working directory.
-        while (Files.exists(programState)) {
+        while (!Files.exists(directory.resolve("program"))) {
             Thread.sleep(10);
         }
+        return hook;
+    }
+
+    private static void waitForExit(HookRunner.Execution hook) {
+        ProcessHandle.of(hook.getProcessId())
+                .ifPresent(supervisor -> supervisor.onExit().join());
+    }
+
+    private static long readProgramId(Path directory) throws IOException {
+        return Long.parseLong(Files.readString(directory.resolve("program")).strip());
+    }
+
+    private static boolean hasProgramExitedWithin(Path directory, Duration timeout) throws Exception {
+        // A zombie has no working directory.
+        Path workingDirectory = Path.of("/proc", Long.toString(readProgramId(directory)), "cwd");
+        long startNanos = System.nanoTime();
+        while (Files.exists(workingDirectory) && System.nanoTime() - startNanos < timeout.toNanos()) {
+            Thread.sleep(10);
+        }
+        return !Files.exists(workingDirectory);
     }
 
     private static HookRunner createRunner(Path directory) {
