@@ -54,3 +54,11 @@ confirmation on the old model: 881 ms in the third run. In the last run the flee
 the outage. Its probe then returned cohorts to the model, and rolled back after 356 s.
 
 Keeping each robot's unstored counters beside its stored ones, instead of in a hash map, gained nothing measurable in `CounterFloodBenchmark`.
+
+## What remains
+
+| Gap | What it needs |
+|---|---|
+| A controller that restarts during the outage ignores the counters | It has no stored totals to add them to. Counting from zero would make the origins that it saves wrong once the partition returns, so the rules must tell observed cohorts from published ones. Until then, a leader without counts could hand over to a follower that has them |
+| Crashes | The crash rule reads gauges of failed robots, which only partitions keep. The gateways' gauges could carry them |
+| A flood of 1,000,000 robots | Each copy of a counter costs the gate's thread about 2 µs, mostly in cache misses (inferred). The gateways' window bounds their copies, but the partitions' 500,000 a second would fill the thread. They could publish the events inside a burst once a second |

@@ -2,7 +2,9 @@ package dev.koru.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
+import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.count.CountListener;
@@ -20,6 +22,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The gate sees harm while no partition can commit ({@code INGEST_RAFT}) or be reached ({@code INGEST}). */
 class PartitionOutageTest extends LargeFleetFixture {
@@ -37,10 +41,61 @@ class PartitionOutageTest extends LargeFleetFixture {
     @ParameterizedTest
     @EnumSource(names = {"INGEST", "INGEST_RAFT"})
     void harmfulPromotedModelRevertsDuringAnOutage(Port port) {
-        VirtualModel model = operator.promoteModel();
-        simulation.runFor(Duration.ofMinutes(2));
-        assertThat(countRobotsOn(model)).isEqualTo(fleet.listRobots().size());
+        VirtualModel model = promoteModel();
         checkRevertDuringOutage(model, port);
+    }
+
+    @Test
+    void controllerWithoutAMajorityRevertsCanariesOnUnstoredCounts() {
+        VirtualModel model = startHeldRollout(List.of());
+        cutPort(Port.INGEST_RAFT);
+        cutPort(Port.CONTROLLER_RAFT);
+        simulation.runFor(Duration.ofSeconds(10));
+        fleet.markBad(model, 8);
+
+        simulation.runUntil(() -> countRobotsOn(model) == 0, Duration.ofSeconds(30));
+    }
+
+    @Test
+    void controllerWithoutAMajorityOrControlsOrdersNothingOnUnstoredCounts() {
+        VirtualModel model = promoteModel();
+        cutPort(Port.INGEST_RAFT);
+        cutPort(Port.CONTROLLER_RAFT);
+        simulation.runFor(Duration.ofSeconds(10));
+        fleet.markBad(model, 8);
+        simulation.runFor(Duration.ofSeconds(40));
+
+        assertThat(countRobotsOn(model)).isEqualTo(fleet.listRobots().size());
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void controllersThatRestartDuringAnOutageSeeHarm() {
+        VirtualModel model = promoteModel();
+        cutPort(Port.INGEST_RAFT);
+        cluster.listControllers().forEach(node -> node.getMachine().kill());
+        simulation.runFor(Duration.ofSeconds(20));
+        fleet.markBad(model, 8);
+        simulation.runFor(Duration.ofSeconds(30));
+
+        assertAll(() -> assertThat(countRobotsOn(model)).isZero());
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void crashesRollBackDuringAnOutage() {
+        promoteModel();
+        cutPort(Port.INGEST_RAFT);
+        for (int round = 0; round < 2; round++) {
+            fleet.listRobots().forEach(robot -> robot.getRobot().crashControlProcess());
+            simulation.runFor(Duration.ofSeconds(15));
+        }
+        List<Decision> decisions = client.readLog();
+        simulation.getNetwork().heal();
+        simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(client.readLog()).extracting(Decision::kind).contains(DecisionKind.ROLLBACK);
+        assertAll(() -> assertThat(decisions).extracting(Decision::kind).contains(DecisionKind.ROLLBACK));
     }
 
     @Test
@@ -48,7 +103,7 @@ class PartitionOutageTest extends LargeFleetFixture {
         VirtualModel model = startHeldRollout(List.of(new RolloutSpec.CriticalEvent("safety_stop", 2)));
         submitSafetyStop(model);
         simulation.runFor(Duration.ofSeconds(15));
-        cutPartitions(Port.INGEST_RAFT);
+        cutPort(Port.INGEST_RAFT);
         simulation.runFor(Duration.ofSeconds(20));
         assertThat(countRobotsOn(model)).isPositive();
 
@@ -60,8 +115,7 @@ class PartitionOutageTest extends LargeFleetFixture {
 
     @Test
     void eventsBypassAFrozenGatewayBeforeItsRobotsSuspectIt() {
-        operator.promoteModel();
-        simulation.runFor(Duration.ofMinutes(2));
+        promoteModel();
         int[] announcedCount = new int[1];
         readCounts(counts -> subscribeToBursts(counts, announcedCount));
         List<VirtualRobot> robots = fleet.listRobots().subList(0, 12);
@@ -89,7 +143,7 @@ class PartitionOutageTest extends LargeFleetFixture {
     @Test
     void candidateIsGrantedOnlyAfterTheGateHasReadTheRecoveredPartition() {
         VirtualModel model = startHeldRollout(List.of());
-        cutPartitions(Port.INGEST_RAFT);
+        cutPort(Port.INGEST_RAFT);
         simulation.runFor(Duration.ofSeconds(130));
         assertThat(countRobotsOn(model)).isZero();
 
@@ -107,12 +161,11 @@ class PartitionOutageTest extends LargeFleetFixture {
     @ParameterizedTest
     @EnumSource(names = {"INGEST", "INGEST_RAFT"})
     void eventsAndWorkingTimeOfAnOutageCountOnce(Port port) {
-        VirtualModel model = operator.promoteModel();
-        simulation.runFor(Duration.ofMinutes(2));
+        VirtualModel model = promoteModel();
         int[] announcedCount = new int[1];
         readCounts(counts -> subscribeToBursts(counts, announcedCount));
         double startSeconds = sumModels(model, ModelCounts::getWorkingSeconds);
-        cutPartitions(port);
+        cutPort(port);
 
         // Two robots have a burst each every 40 s, which is their usual rate. The counts of 5 minutes outlast the
         // summaries.
@@ -147,7 +200,7 @@ class PartitionOutageTest extends LargeFleetFixture {
 
     private void checkRevertDuringOutage(VirtualModel model, Port port) {
         int decisionCount = client.readLog().size();
-        cutPartitions(port);
+        cutPort(port);
         simulation.runFor(Duration.ofSeconds(10));
         fleet.markBad(model, 8);
         simulation.runUntil(() -> countRobotsOn(model) == 0, Duration.ofSeconds(30));
@@ -159,7 +212,14 @@ class PartitionOutageTest extends LargeFleetFixture {
         runWithoutRobotsOn(model, Duration.ofMinutes(1));
     }
 
-    private void cutPartitions(Port port) {
+    private VirtualModel promoteModel() {
+        VirtualModel model = operator.promoteModel();
+        simulation.runFor(Duration.ofMinutes(2));
+        assertThat(countRobotsOn(model)).isEqualTo(fleet.listRobots().size());
+        return model;
+    }
+
+    private void cutPort(Port port) {
         List<String> names =
                 cluster.listNodes().stream().map(VirtualNode::getName).toList();
         simulation.getNetwork().partition(names, names, port);
