@@ -38,20 +38,19 @@ The worker also ran out of heap, because it prepared all reports of an 8 s lag a
 ## The known failures appear
 
 9eedafde's servers and agents with this simulator, seed 11, one run each, on three cores that other work shared. Every history was checked, and had no violation.
-The first five rows have 1,000 robots with 30 incidents per robot-hour, and `restart-all` has 4,000 with 10.
+The first six rows have 1,000 robots with 30 incidents per robot-hour, and `restart-all` has 4,000 with 10.
 
 | `scenarios/limits/` | `onset_to_revert`, s | `evidence_to_revert`, s | Also |
 |---|---|---|---|
 | `ingest-killed` | 110 | 105 | |
 | `ingest-stalled` | 92 | 89 | |
+| `ingest-stalled-past-lease` | 136 | 134 | The leases ended the harm after 108 s, and 211 robots got the model back when the disks recovered |
 | `ingest-majority-lost` | 93 | 90 | |
 | `ingest-slow` | 8.7 | 5.3 | |
 | `watch-ingest-killed` | 129 | | The first robots left the model after two minutes |
 | `restart-all` | 34 | 32 | 8.5 dials per lost connection |
 | `uplink` | 24 | 20 | 36% of the link carried data that was stored once |
 | `uplink-replay` | 88 | 83 | 3%. The rollback came only after the limit had ended |
-
-No robot got the model back in these runs. That failure needs a stall that outlasts the lease of 120 s.
 
 ## Disruptions
 
