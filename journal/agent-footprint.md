@@ -15,7 +15,7 @@ from other jobs. CPU is the second minute after the start, so it includes some c
 
 **Choice.** C1 only. It has no SHA-256 intrinsic, so a large model costs twice the CPU, but that happens once per rollout
 and ahead of the stage. C2 exceeds the CPU budget while it compiles, and the memory budget of 128 MB (122 MiB) during a
-download.
+download. For models of gigabytes, C2 was later [admitted for hashing and decoding only](model-deltas.md#the-agents-jvm).
 
 **Slack.** At 10 reports a second, the event loop took 44% of the CPU time, the socket's reader 31% and the compiler 16%. The
 reader now hands a request over without waiting for its completion, and `/proc/uptime` stays open. The two changes were

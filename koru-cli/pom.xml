@@ -10,6 +10,11 @@
   <artifactId>koru-cli</artifactId>
   <description>The operator, server and agent commands</description>
 
+  <properties>
+    <!-- Only "model register" has these on its class path, because each jar slows the start of every command. -->
+    <s3.groups>software.amazon,org.reactivestreams</s3.groups>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.koru</groupId>
@@ -20,6 +25,28 @@
       <groupId>dev.koru</groupId>
       <artifactId>koru-agent</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>s3</artifactId>
+      <exclusions>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>apache-client</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>apache5-client</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>netty-nio-client</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>url-connection-client</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -51,6 +78,20 @@
             <configuration>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
               <includeScope>runtime</includeScope>
+              <excludeGroupIds>${s3.groups}</excludeGroupIds>
+              <silent>true</silent>
+            </configuration>
+          </execution>
+          <execution>
+            <id>copy-s3-client</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${project.build.directory}/lib/s3</outputDirectory>
+              <includeScope>runtime</includeScope>
+              <includeGroupIds>${s3.groups}</includeGroupIds>
               <silent>true</silent>
             </configuration>
           </execution>

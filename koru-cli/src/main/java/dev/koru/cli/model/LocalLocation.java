@@ -28,7 +28,7 @@ record LocalLocation(Path root) implements Location {
         }
         DirectoryWalk walk = new DirectoryWalk(root, isExcluded, maxFileCount);
         Files.walkFileTree(root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, walk);
-        walk.files.sort(Comparator.comparing(file -> Path.of(file.path())));
+        walk.files.sort(Comparator.comparing(File::path, PATH_ORDER));
         return new Content(true, walk.files, walk.omissions.stream().sorted().toList());
     }
 

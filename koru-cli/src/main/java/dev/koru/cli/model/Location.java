@@ -2,11 +2,18 @@ package dev.koru.cli.model;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 
 /** A file or directory from which a model is read. Methods block. */
 interface Location {
+    /** The order of the files in a listing, so that the same files have the same digest from any location. */
+    Comparator<String> PATH_ORDER =
+            Comparator.comparing(path -> path.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
+
     /**
      * One file.
      *

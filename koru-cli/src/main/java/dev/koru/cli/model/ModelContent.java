@@ -140,7 +140,7 @@ final class ModelContent {
         List<String> hiddenNames = new ArrayList<>();
         for (Source source : sources) {
             Location.Content content = listContent(source.location());
-            Validation.require(!content.files().isEmpty(), "directory " + source.location() + " has no files");
+            Validation.require(!content.files().isEmpty(), "there are no files in " + source.location());
             contents.add(content);
             for (Location.File file : content.files()) {
                 files.add(ReleaseFile.newBuilder()

@@ -29,7 +29,8 @@ final class RegisterCommand extends ApiCommand {
     @Parameters(
             paramLabel = "PATH",
             arity = "0..*",
-            description = "The model file, or the files and directories of a release.")
+            description =
+                    "The model file, or the files and directories of a release. Each is local, or s3://BUCKET/KEY.")
     List<String> paths = new ArrayList<>();
 
     @Option(
@@ -112,15 +113,19 @@ final class RegisterCommand extends ApiCommand {
         Validation.require(!paths.isEmpty() || !hardwarePaths.isEmpty(), "expected a PATH or --hardware");
         List<ModelContent.Source> sources = new ArrayList<>();
         for (String path : paths) {
-            sources.add(new ModelContent.Source(new LocalLocation(Path.of(path)), ""));
+            sources.add(new ModelContent.Source(openLocation(path), ""));
         }
         for (String entry : hardwarePaths) {
             String[] parts = entry.split("=", 2);
             Validation.require(
                     parts.length == 2 && !parts[0].isEmpty() && !parts[1].isEmpty(),
                     "--hardware must be REVISION=PATH, but is " + Validation.quote(entry));
-            sources.add(new ModelContent.Source(new LocalLocation(Path.of(parts[1])), parts[0]));
+            sources.add(new ModelContent.Source(openLocation(parts[1]), parts[0]));
         }
         return sources;
+    }
+
+    private static Location openLocation(String path) {
+        return path.startsWith(S3Location.SCHEME) ? S3Location.open(path) : new LocalLocation(Path.of(path));
     }
 }

@@ -1,0 +1,56 @@
+# Storing and sending each file once
+
+**Problem.** At `9eedafde` a release had at most 64 files, because every directive carried its listing. A changed head sent the backbone again, and
+every robot stored it again. A site cache that was asked for 14 models completed none. A restarted agent hashed for 20 s per GiB before it assigned
+a model. The times below are from three cores of a shared 32-vCPU machine with a load average of 50 to 60, so they are upper bounds.
+
+## Uploads
+
+| Option | Verdict |
+|---|---|
+| Keep one request, and skip the files that the leader has | The CLI still sends them, and a kill starts over |
+| Sessions on the leader's disk | A failover starts over, and the leader needs a second record of what to keep |
+| **Announce the model in the log first** | The followers copy partial files while they arrive, so the next leader knows the offset. The announcement is also the only reason to keep a file |
+
+Uploads and downloads write the same partial file, and skip the bytes that it has. That removed the second copy that an upload needed on the leader.
+
+## Listings
+
+A manifest above 8 KiB has one entry for each hardware revision instead of its files: the total size and a digest of the sorted files. The rules for
+hardware, for moved robots and for reordered releases work on those entries unchanged. They also protect agents of `9eedafde`: without any entry, such
+an agent would download the listing, find its digest correct, and run it as the model. It rejects the entries instead.
+
+Smaller listings stay in the directive. Sending digests only to new agents would need two encodings of each cohort's directive, to save at most 8 KiB.
+
+## Many files
+
+One connection per file costs about four round trips, which is 2.5 hours for 10,000 files at 230 ms (computed). One connection now carries the
+requests of 64 files. A cache looks at the queued requests when the first one misses, and asks a gateway about a robot every 5 s instead of for
+each file. In the simulated network with 100 ms each way, 1,000 files pass a cache in under 20 s.
+
+## The site cache
+
+It never evicts a file that was requested in the last 8 s, and a new file waits instead. 100 models of 100 kB went to 200 robots through a cache for 10:
+
+| Version | Copies on the uplink |
+|---|---|
+| A waiting file discarded a window of chunks at each retry | 2.6 |
+| It asks for space before it requests again | 1.36 |
+| Its first request is small | 1.40: the rest was requested before the first write had failed |
+| The rest waits for that write | Under 1.1 |
+
+With real processes, 14 models of 8 MiB over 1 MB/s took 135 s and 1.02 copies. At `9eedafde`, 2 of 14 robots were done after 400 s and 3.19 copies.
+
+The first run at 6 GB showed that a robot stayed on the gateway for the rest of each file after one restart of the cache, which got only 3.9 GB. Robots now return.
+
+## Hard links and fingerprints
+
+A link changes a file's change time, and so the fingerprint of the fallback that shares it.
+
+| Option | Verdict |
+|---|---|
+| Use the modification time only | It misses a tool that restores that time |
+| Renew the fingerprints under a lock | A revert would wait for the deletion of gigabytes |
+| **Let modification times stand in while links change** | No wait. The flag is saved, so a crash in between costs nothing |
+
+Sharing has a price: one bad sector damages the known-good model and its fallback together. The repair of one relinks the other.
