@@ -1,0 +1,33 @@
+package dev.koru.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Every pair of machines has a round trip of 300 ms, and loses 0.5% of its packets. */
+class LongRoundTripTest extends LargeFleetFixture {
+    LongRoundTripTest() throws IOException {
+        cluster.listControllers().forEach(node -> simulation.getNetwork().setLocation(node.getName(), "far"));
+        fleet.listRobots()
+                .forEach(robot ->
+                        simulation.getNetwork().setLocation(robot.getMachine().getName(), "far"));
+        simulation.getNetwork().setRoute("far", "far", Duration.ofMillis(300), 0.005);
+        simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    @Test
+    void canariesGetTheirGrantsAndKeepTheirLeasesAndConnections() {
+        VirtualModel model = startHeldRollout(List.of());
+        int canaryCount = countRobotsOn(model);
+        assertThat(canaryCount).isGreaterThanOrEqualTo(fleet.listRobots().size() / 2);
+
+        for (int second = 0; second < 130; second++) {
+            simulation.runFor(Duration.ofSeconds(1));
+            assertThat(countRobotsOn(model)).isEqualTo(canaryCount);
+            assertThat(fleet.listRobots()).allMatch(robot -> robot.getRobot().isConnected());
+        }
+    }
+}
