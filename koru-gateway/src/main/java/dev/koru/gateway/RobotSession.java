@@ -117,7 +117,8 @@ final class RobotSession {
     /** Sends {@code message}, or closes the connection if the robot has stopped reading. */
     void send(GatewayMessage message) {
         if (connection.isWritable() && !isAbandoned()) {
-            connection.send(message);
+            // In a later task, the connection would have left the CPU cache, and a fan-out would hold its first orders back.
+            connection.sendAndFlush(message);
             sendTimeMillis = getEventLoop().getTimeMillis();
         } else {
             connection.close();
@@ -200,8 +201,6 @@ final class RobotSession {
         DirectiveUpdate.Builder update = directives.takeWithdrawal(shard.getView(), placement);
         if (update != null) {
             sendUpdate(update, 0);
-            // The first robots revert while the shard still writes to the others.
-            connection.flush();
         }
         return update != null;
     }

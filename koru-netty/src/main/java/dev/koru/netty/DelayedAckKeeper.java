@@ -1,5 +1,9 @@
 package dev.koru.netty;
 
+import java.util.List;
+import java.util.ArrayList;
+import io.netty.util.concurrent.FastThreadLocal;
+import io.netty.util.concurrent.EventExecutor;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
@@ -13,6 +17,36 @@ import java.util.concurrent.TimeUnit;
 final class DelayedAckKeeper extends ChannelDuplexHandler {
     /** Longer than the kernel's longest delay, whose expiry sets the option. */
     private static final long DELAY_MILLIS = 250;
+
+    /** One timer per event loop serves all connections, because one per frame costs more than the system call. */
+    private static final FastThreadLocal<Batches> BATCHES = new FastThreadLocal<>() {
+        @Override
+        protected Batches initialValue() {
+            return new Batches();
+        }
+    };
+
+    private static final long BATCH_MILLIS = 50;
+
+    /** The connections that have had an unanswered frame during the current {@link #BATCH_MILLIS}. */
+    private static final class Batches {
+        private List<DelayedAckKeeper> keepers = List.of();
+        private long endNanos = System.nanoTime();
+
+        void addKeeper(DelayedAckKeeper keeper, EventExecutor executor) {
+            long nowNanos = System.nanoTime();
+            if (nowNanos - endNanos >= 0) {
+                List<DelayedAckKeeper> batch = new ArrayList<>();
+                keepers = batch;
+                endNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(BATCH_MILLIS);
+                executor.schedule(
+                        () -> batch.forEach(DelayedAckKeeper::delayAcknowledgements),
+                        BATCH_MILLIS + DELAY_MILLIS,
+                        TimeUnit.MILLISECONDS);
+            }
+            keepers.add(keeper);
+        }
+    }
 
     private final EpollSocketChannel channel;
     private boolean answered;
@@ -28,7 +62,7 @@ final class DelayedAckKeeper extends ChannelDuplexHandler {
         context.fireChannelRead(frame);
         if (!answered && !scheduled) {
             scheduled = true;
-            context.executor().schedule(this::delayAcknowledgements, DELAY_MILLIS, TimeUnit.MILLISECONDS);
+            BATCHES.get().addKeeper(this, context.executor());
         }
     }
 

@@ -65,14 +65,7 @@ final class NettyConnection<I, O extends MessageLite> extends SimpleChannelInbou
         if (!open || context == null) {
             return;
         }
-        int size = message.getSerializedSize();
-        ByteBuf frame = context.alloc().directBuffer(Integer.BYTES + size).writeInt(size);
-        try {
-            message.writeTo(CodedOutputStream.newInstance(frame.nioBuffer(Integer.BYTES, size)));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        context.write(frame.writerIndex(Integer.BYTES + size), context.voidPromise());
+        context.write(encodeFrame(context, message), context.voidPromise());
         if (!flushScheduled) {
             flushScheduled = true;
             eventLoop.execute(() -> {
@@ -83,10 +76,22 @@ final class NettyConnection<I, O extends MessageLite> extends SimpleChannelInbou
     }
 
     @Override
-    public void flush() {
-        if (channelContext != null) {
-            channelContext.flush();
+    public void sendAndFlush(O message) {
+        ChannelHandlerContext context = channelContext;
+        if (open && context != null) {
+            context.writeAndFlush(encodeFrame(context, message), context.voidPromise());
         }
+    }
+
+    private static ByteBuf encodeFrame(ChannelHandlerContext context, MessageLite message) {
+        int size = message.getSerializedSize();
+        ByteBuf frame = context.alloc().directBuffer(Integer.BYTES + size).writeInt(size);
+        try {
+            message.writeTo(CodedOutputStream.newInstance(frame.nioBuffer(Integer.BYTES, size)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return frame.writerIndex(Integer.BYTES + size);
     }
 
     @Override

@@ -13,8 +13,10 @@ public interface Connection<M> {
      */
     void send(M message);
 
-    /** Flushes the queued messages now. */
-    default void flush() {}
+    /** Like {@link #send}, but flushes before it returns. */
+    default void sendAndFlush(M message) {
+        send(message);
+    }
 
     /** Returns true between {@link ConnectionListener#onOpen} and the close. */
     boolean isOpen();
