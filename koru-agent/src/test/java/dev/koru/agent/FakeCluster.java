@@ -50,6 +50,7 @@ public final class FakeCluster {
     public boolean acknowledging = true;
     public int summaryPeriodMillis;
     public int grantCount;
+    public final List<Long> firstFrameTransitMillis = new ArrayList<>();
     public int helloCount;
     public int handshakeCount;
     public int acknowledgementCount;

@@ -1,5 +1,7 @@
 package dev.koru.agent;
 
+import dev.koru.protocol.wire.Hello;
+import dev.koru.protocol.report.FrameDecoder;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Acknowledgement;
@@ -122,6 +124,8 @@ public final class FakeGateway {
         private final Connection<GatewayMessage> connection;
 
         private final List<ReportFrame> pendingFrames = new ArrayList<>();
+        private FrameDecoder decoder = new FrameDecoder(0);
+        private boolean awaitingFirstFrame;
         private boolean standby;
         private final DeadlineTimer heartbeatTimer =
                 new DeadlineTimer(eventLoop, () -> sendAcknowledgement(ReportFrame.getDefaultInstance()));
@@ -157,8 +161,24 @@ public final class FakeGateway {
             heartbeatTimer.setDelay(standby ? STANDBY_HEARTBEAT_MILLIS : HEARTBEAT_MILLIS);
         }
 
+        /** Keeps the session clock of a real gateway, up to the first frame after each Hello. */
+        private void recordTransitTime(RobotMessage message) {
+            long nowMillis = eventLoop.getTimeMillis();
+            if (message.hasHello()) {
+                Hello hello = message.getHello();
+                decoder = new FrameDecoder(nowMillis
+                        - (hello.hasSessionMillis() ? decoder.getTransitMillis(hello.getSessionMillis(), nowMillis) : 0));
+                awaitingFirstFrame = !hello.getStandby();
+            } else if (awaitingFirstFrame && message.hasFrame()) {
+                awaitingFirstFrame = false;
+                cluster.firstFrameTransitMillis.add(
+                        decoder.getTransitMillis(message.getFrame().getSessionMillis(), nowMillis));
+            }
+        }
+
         @Override
         public void onMessage(RobotMessage message) {
+            recordTransitTime(message);
             carriedOrders.addAll(message.getHello().getHeldOrdersList());
             carriedOrders.addAll(message.getFrame().getHeldOrdersList());
             if (message.hasHello() && connections.contains(connection)) {

@@ -456,7 +456,8 @@ public final class GatewayLink {
         if (standby != null && standby.isOverdue()) {
             // The robot's network is probably down. Frames would wait in the socket, and all arrive when it returns.
             attempts.add(standby);
-            sendHello(standby, false);
+            // The Hello that activates it follows the answer, because the frames' clock starts with that Hello.
+            sendHello(standby, true);
             standby = null;
             active = null;
             failedAttemptCount = COMMON_CAUSE_FAILURE_COUNT;

@@ -276,6 +276,20 @@ class GatewayLinkTest {
         assertThat(cluster.handshakeCount).isZero();
     }
 
+    /** The gateway adds that time to the ages of the reports, and would flag timely ones as late. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5, 8, 11, 14, 20})
+    void framesThatFollowAnOutageShowNoTimeInTransit(int outageSeconds) {
+        robots.forEach(SimulatedRobot::disconnect);
+        cluster.runSeconds(outageSeconds);
+        cluster.firstFrameTransitMillis.clear();
+        cluster.simulation.getNetwork().heal();
+        cluster.runSeconds(10);
+
+        assertThat(robots).allMatch(robot -> robot.agent.findGateway().isPresent());
+        assertThat(cluster.firstFrameTransitMillis).allMatch(millis -> millis < 100);
+    }
+
     @Test
     void connectsPastTwoFrozenGateways() {
         firstGateway.machine.pause();
