@@ -1,8 +1,7 @@
 package dev.koru.agent;
 
-import dev.koru.protocol.wire.Hello;
-import dev.koru.protocol.report.FrameDecoder;
 import dev.koru.protocol.Services;
+import dev.koru.protocol.report.FrameDecoder;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.DesiredState;
@@ -11,6 +10,7 @@ import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.Grant;
 import dev.koru.protocol.wire.GrantRequest;
+import dev.koru.protocol.wire.Hello;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.RobotMessage;
@@ -167,7 +167,9 @@ public final class FakeGateway {
             if (message.hasHello()) {
                 Hello hello = message.getHello();
                 decoder = new FrameDecoder(nowMillis
-                        - (hello.hasSessionMillis() ? decoder.getTransitMillis(hello.getSessionMillis(), nowMillis) : 0));
+                        - (hello.hasSessionMillis()
+                                ? decoder.getTransitMillis(hello.getSessionMillis(), nowMillis)
+                                : 0));
                 awaitingFirstFrame = !hello.getStandby();
             } else if (awaitingFirstFrame && message.hasFrame()) {
                 awaitingFirstFrame = false;

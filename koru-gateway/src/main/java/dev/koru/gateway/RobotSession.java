@@ -117,7 +117,8 @@ final class RobotSession {
     /** Sends {@code message}, or closes the connection if the robot has stopped reading. */
     void send(GatewayMessage message) {
         if (connection.isWritable() && !isAbandoned()) {
-            // In a later task, the connection would have left the CPU cache, and a fan-out would hold its first orders back.
+            // In a later task, the connection would have left the CPU cache, and a fan-out would hold its first orders
+            // back.
             connection.sendAndFlush(message);
             sendTimeMillis = getEventLoop().getTimeMillis();
         } else {

@@ -1,13 +1,13 @@
 package dev.koru.netty;
 
-import java.util.List;
-import java.util.ArrayList;
-import io.netty.util.concurrent.FastThreadLocal;
-import io.netty.util.concurrent.EventExecutor;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**

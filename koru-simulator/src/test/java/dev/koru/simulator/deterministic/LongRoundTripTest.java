@@ -22,7 +22,8 @@ class LongRoundTripTest extends LargeFleetFixture {
     void canariesGetTheirGrantsAndKeepTheirLeasesAndConnections() {
         VirtualModel model = startHeldRollout(List.of());
         int canaryCount = countRobotsOn(model);
-        assertThat(canaryCount).isGreaterThanOrEqualTo(fleet.listRobots().size() / 2);
+        assertThat(canaryCount)
+                .isEqualTo(operator.findActiveRollout().orElseThrow().canaryRobotCount());
 
         for (int second = 0; second < 130; second++) {
             simulation.runFor(Duration.ofSeconds(1));
