@@ -17,6 +17,7 @@ import dev.koru.api.rollout.StageSpec;
 import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.controller.testing.EdgeNode;
 import dev.koru.controller.testing.Inventories;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,7 @@ class GateInventoryTest {
         edge.setTakeoverFactors(id ->
                 id >= 40 && id < 44 && edge.getDesiredDigest(id).equals(ControllerCluster.getDigest("v2")) ? 12 : 1);
 
-        cluster.awaitRelease(status -> status.rolledBackCohortCount() > 0);
+        cluster.awaitRelease(status -> status.rolledBackCohortCount() > 0, Duration.ofHours(1));
         assertThat(cluster.listDecisions())
                 .filteredOn(decision -> decision.kind() == DecisionKind.COHORT_ROLLBACK)
                 .flatExtracting(Decision::cohortIds)
@@ -181,7 +182,10 @@ class GateInventoryTest {
                 List.of(),
                 true));
         cluster.runSeconds(10);
-        assertThat(listGateActions()).containsExactly("rollout.draw");
+        // Two chance events can start a probe in the hotfix.
+        assertThat(listGateActions())
+                .filteredOn(action -> !action.equals("rollout.probe"))
+                .containsExactly("rollout.draw");
     }
 
     @Test

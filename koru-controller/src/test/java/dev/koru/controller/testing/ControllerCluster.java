@@ -299,7 +299,11 @@ public final class ControllerCluster {
 
     /** Polls the status of "release" until {@code condition} holds. */
     public RolloutStatus awaitRelease(Predicate<RolloutStatus> condition) {
-        for (long second = 0; second < TIMEOUT.toSeconds() && !condition.test(getReleaseStatus()); second++) {
+        return awaitRelease(condition, TIMEOUT);
+    }
+
+    public RolloutStatus awaitRelease(Predicate<RolloutStatus> condition, Duration timeout) {
+        for (long second = 0; second < timeout.toSeconds() && !condition.test(getReleaseStatus()); second++) {
             runSeconds(1);
         }
         RolloutStatus status = getReleaseStatus();

@@ -7,6 +7,7 @@ import dev.koru.gate.design.StageSchedule;
 import dev.koru.gate.experiment.SortedArrays;
 import dev.koru.gate.state.EventLog;
 import dev.koru.gate.state.Finding;
+import dev.koru.gate.state.ProbeView;
 import dev.koru.gate.state.RolloutContext;
 import dev.koru.gate.state.WorkLog;
 import dev.koru.protocol.wire.Evidence;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -195,9 +197,18 @@ public final class IncidentTimeline {
                         sinceMillis -> canary.expectedSince().applyAsDouble(sinceMillis)
                                 + control.expectedSince().applyAsDouble(sinceMillis))
                 .listBoundaries(minMillis, Math.max(minMillis, onsetMillis - 2 * (nowMillis - onsetMillis)));
+        // A probe can withdraw the candidate before it has enough events for an onset.
+        long riseMillis = evidence.hasOnsetMillis()
+                ? onsetMillis
+                : members.stream()
+                        .mapToObj(context::findProbe)
+                        .flatMap(Optional::stream)
+                        .mapToLong(ProbeView::getStartMillis)
+                        .max()
+                        .orElse(onsetMillis);
         double rawEventsPerCounted = estimateRawEventsPerCounted(
-                control.countSince(onsetMillis) > MIN_COMMON_RISE * control.sumExpected(onsetMillis, nowMillis + 1)
-                        ? Math.max(minMillis, onsetMillis)
+                control.countSince(riseMillis) > MIN_COMMON_RISE * control.sumExpected(riseMillis, nowMillis + 1)
+                        ? Math.max(minMillis, riseMillis)
                         : Long.MAX_VALUE);
         double[] canaryRatios = computeRatios(times, true, rawEventsPerCounted);
         double[] controlRatios = computeRatios(times, false, rawEventsPerCounted);
