@@ -51,7 +51,16 @@ One run each of `scenarios/limits/`, with all processes on four cores that other
 
 The runs with 1,000 robots had 30 incidents per robot-hour. After the promotion, the first revert is a probe's, and the rollback awaits its
 confirmation on the old model: 881 ms in the third run. In the last run the fleet had seven sites, and the gate confirmed nothing during
-the outage. Its probe then returned cohorts to the model, and rolled back after 356 s.
+the outage. Its probe then returned cohorts to the model, and rolled back after 356 s. The outage is not the cause of the returns: without it,
+the same seed returned 575 robots, and rolled back after 34 s.
+
+In virtual time, with the distances of `scenarios/regions/storm.yaml`, 80 robots and four seeds, each of 80 events was timed from its report
+to the leader's gate. That omits all CPU time.
+
+| Transport | Median, ms | 90% | Slowest |
+|---|---|---|---|
+| Direct | 49 to 67 | 82 to 97 | 87 to 100 |
+| Through the partition | 180 to 221 | 252 to 276 | 319 to 398 |
 
 Keeping each robot's unstored counters beside its stored ones, instead of in a hash map, gained nothing measurable in `CounterFloodBenchmark`.
 
