@@ -10,10 +10,12 @@ import org.junit.jupiter.api.Test;
 /** Every pair of machines has a round trip of 300 ms, and loses 0.5% of its packets. */
 class LongRoundTripTest extends LargeFleetFixture {
     LongRoundTripTest() throws IOException {
-        cluster.listControllers().forEach(node -> simulation.getNetwork().setLocation(node.getName(), "far"));
-        fleet.listRobots()
-                .forEach(robot ->
-                        simulation.getNetwork().setLocation(robot.getMachine().getName(), "far"));
+        cluster.listNodes().forEach(node -> simulation.getNetwork().setLocation(node.getName(), "far"));
+        for (VirtualRobot robot : fleet.listRobots()) {
+            simulation.getNetwork().setLocation(robot.getMachine().getName(), "far");
+            // A virtual robot otherwise adds up to 200 ms of its own.
+            simulation.getNetwork().setLatency(robot.getMachine().getName(), Duration.ZERO);
+        }
         simulation.getNetwork().setRoute("far", "far", Duration.ofMillis(300), 0.005);
         simulation.runFor(Duration.ofSeconds(10));
     }
