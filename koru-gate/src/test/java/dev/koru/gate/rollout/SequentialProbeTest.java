@@ -71,7 +71,7 @@ class SequentialProbeTest {
 
     /**
      * A budget of 90% gives a first probe the level 1/122. Each seed has about eight, of sites whose rise ends with the withdrawal.
-     * The last two effects would prove harm in most of them if the probe counted the arms alike.
+     * INCIDENTS_AFTER_ANY_SWITCH would prove harm in nearly all of them without the washout.
      */
     @ParameterizedTest
     @EnumSource

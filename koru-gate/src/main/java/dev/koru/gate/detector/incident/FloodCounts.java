@@ -31,9 +31,8 @@ public record FloodCounts(
     private static final int MIN_SECOND_COUNT = 4;
 
     // Incidents repeat, so in a usual shock of this ratio a few close ones give as many raw events as a flood. The
-    // timely
-    // events need these log likelihood ratios against it: the first where a switch chose the window, the second where
-    // the events did.
+    // timely events need these log likelihood ratios against it: the first where a switch chose the window, the second
+    // where the events did.
     private static final double SHOCK_RATIO = 5;
     private static final double MIN_SPREAD_STRENGTH = 6;
     private static final double MIN_FLOOD_STRENGTH = 12;

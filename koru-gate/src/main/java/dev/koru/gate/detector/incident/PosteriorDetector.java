@@ -54,8 +54,7 @@ public final class PosteriorDetector implements Detector {
     private static final long MAX_STAGE_START_DELAY_MILLIS = 30_000;
 
     // An anomaly waits for the direct rules for up to this time and this many events. A pooled one does so only from
-    // this ratio,
-    // or briefly if the gross harm rule is close.
+    // MIN_STEEP_RATIO, or briefly if the gross harm rule is close.
     private static final double MAX_DEFERRAL_SECONDS = 15;
     private static final double MAX_FLOOD_DEFERRED_COUNT = 18;
 
