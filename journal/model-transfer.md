@@ -43,6 +43,19 @@ With real processes, 14 models of 8 MiB over 1 MB/s took 135 s and 1.02 copies. 
 
 The first run at 6 GB showed that a robot stayed on the gateway for the rest of each file after one restart of the cache, which got only 3.9 GB. Robots now return.
 
+## Canaries first
+
+135 robots share 50 Mbit/s with a round trip of 80 ms, behind three gateways. At `9eedafde`, five canaries needed 85 s for 3.2 s of their own bytes. The simulator's
+progress lines give the times to within 5 s. One run each, with six canaries and 20 MB, which need 19.2 s:
+
+| Version | All canaries run the model after |
+|---|---|
+| A gateway defers background requests while it serves the site, and those yield at a queue of 40 ms instead of 100 ms | 30 to 35 s |
+| Downloads also yield to the queueing delay of the robot's main connection | 23 to 28 s |
+
+A gateway without a canary defers nothing, so the delay has to do it. We think that connections which opened behind the canaries' queue took it for the link's latency.
+The main connection knows the empty link. A window below one chunk becomes a pause of up to 4 s, because 1,000 robots with 4 KiB each fill 10 Mbit/s for 3.3 s.
+
 ## Hard links and fingerprints
 
 A link changes a file's change time, and so the fingerprint of the fallback that shares it.

@@ -259,6 +259,7 @@ public final class Agent {
                     supervisor.refreshStatus();
                 }
                 if (acknowledgement.getPing() != 0) {
+                    supervisor.onQueueingDelay(link.getQueueingDelayMillis());
                     sender.onQueueingDelay(link.getQueueingDelayMillis());
                 }
                 sender.onAcknowledgement(acknowledgement);

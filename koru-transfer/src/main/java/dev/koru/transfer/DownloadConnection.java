@@ -122,8 +122,8 @@ final class DownloadConnection implements ConnectionListener<ModelChunk> {
             listOpenFiles().forEach(file -> file.onPostponed(chunk.getRetryAfterMillis(), false));
         } else if (request.transfer().acceptResponse(request, chunk)) {
             progressMillis = getTimeMillis();
-            window.recordLatency(
-                    request.byteCount(), latencyMillis, request.transfer().file.isBackground());
+            FileDownload file = request.transfer().file;
+            window.recordLatency(request.byteCount(), latencyMillis, file.getLinkQueueMillis(), file.isBackground());
         } else {
             finishRequest(request);
         }

@@ -16,6 +16,9 @@ final class DownloadWindow {
     /** Lower than the other target, so that a background download yields to any other one on the link. */
     private static final long BACKGROUND_TARGET_QUEUE_MILLIS = 40;
 
+    /** Raw reports may add this much to the link's queueing delay, which must not stop a download that a robot waits for. */
+    private static final long REPORT_QUEUE_MILLIS = 300;
+
     private static final long IDLE_QUEUE_MILLIS = 25;
 
     private int limitBytes = 2 * MIN_CHUNK_BYTES;
@@ -51,11 +54,15 @@ final class DownloadWindow {
         }
     }
 
-    /** Records the round trip of a chunk. In one round trip the limit quadruples on an idle link, doubles or halves. */
-    void recordLatency(int sizeBytes, long chunkLatencyMillis, boolean background) {
+    /**
+     * Records the round trip of a chunk. In one round trip the limit quadruples on an idle link, doubles or halves. A
+     * connection that opens behind a standing queue takes that for the link's latency, so {@code linkQueueMillis} counts too.
+     */
+    void recordLatency(int sizeBytes, long chunkLatencyMillis, long linkQueueMillis, boolean background) {
         latencyMillis = Math.max(0, chunkLatencyMillis);
         minLatencyMillis = Math.min(minLatencyMillis, latencyMillis);
-        long queueMillis = latencyMillis - minLatencyMillis;
+        long queueMillis =
+                Math.max(latencyMillis - minLatencyMillis, linkQueueMillis - (background ? 0 : REPORT_QUEUE_MILLIS));
         int stepBytes = Math.min(sizeBytes, limitBytes);
         if (queueMillis > (background ? BACKGROUND_TARGET_QUEUE_MILLIS : TARGET_QUEUE_MILLIS)) {
             limitBytes -= stepBytes / 2;

@@ -80,6 +80,10 @@ final class FileDownload {
         return listeners.stream().allMatch(ModelDownloader.Listener::isBackground);
     }
 
+    long getLinkQueueMillis() {
+        return listeners.isEmpty() ? 0 : listeners.get(0).getLinkQueueMillis();
+    }
+
     Cancellable addListener(ModelDownloader.Listener listener) {
         listeners.add(listener);
         return () -> {

@@ -62,6 +62,11 @@ public final class ModelDownloader {
             return true;
         }
 
+        /** Returns the queueing delay that a long-lived connection has last measured on the client's link. */
+        default long getLinkQueueMillis() {
+            return 0;
+        }
+
         /** Returns true while nothing may be requested. Stored content is still verified. */
         default boolean isPaused() {
             return false;

@@ -234,6 +234,11 @@ public final class ModelFetcher {
             }
 
             @Override
+            public long getLinkQueueMillis() {
+                return listener.getLinkQueueMillis();
+            }
+
+            @Override
             public boolean isPaused() {
                 return listener.isPaused();
             }

@@ -50,6 +50,11 @@ final class ActivationPlanner {
         knownGoodVerification = new KnownGoodVerification(eventLoop, state);
     }
 
+    void onQueueingDelay(long queueMillis) {
+        stager.setLinkQueueMillis(queueMillis);
+        fallbackStager.setLinkQueueMillis(queueMillis);
+    }
+
     void onKnownGoodFailed() {
         knownGoodVerification.recordFailure();
     }

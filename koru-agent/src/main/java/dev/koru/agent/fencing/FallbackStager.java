@@ -20,6 +20,10 @@ final class FallbackStager {
         this.stager = stager;
     }
 
+    void setLinkQueueMillis(long queueMillis) {
+        stager.setLinkQueueMillis(queueMillis);
+    }
+
     void recordDamage(String digest) {
         verifiedDigests.remove(digest);
     }

@@ -24,6 +24,7 @@ final class ModelStager implements ModelDownloader.Listener {
     private static final long STALL_TIMEOUT_MILLIS = 5000;
 
     private static final long SILENT_STALL_TIMEOUT_MILLIS = 60_000;
+    private static final long MAX_LINK_SAMPLE_AGE_MILLIS = 5000;
 
     private final EventLoop eventLoop;
     private final AgentPorts ports;
@@ -37,6 +38,8 @@ final class ModelStager implements ModelDownloader.Listener {
     private long progressMillis;
     private boolean background;
     private boolean paused;
+    private long linkQueueMillis;
+    private long linkSampleMillis;
     private DownloadMeter meter = new DownloadMeter(0);
 
     ModelStager(EventLoop eventLoop, AgentPorts ports, Runnable onChange) {
@@ -78,6 +81,11 @@ final class ModelStager implements ModelDownloader.Listener {
     /** Sets whether the model is only a prefetch, which yields to the downloads that robots wait for. */
     void setBackground(boolean isBackground) {
         background = isBackground;
+    }
+
+    void setLinkQueueMillis(long queueMillis) {
+        linkQueueMillis = queueMillis;
+        linkSampleMillis = eventLoop.getTimeMillis();
     }
 
     void setPaused(boolean isPaused) {
@@ -141,6 +149,11 @@ final class ModelStager implements ModelDownloader.Listener {
     public void onQueued() {
         lastFailure = "";
         progressMillis = eventLoop.getTimeMillis();
+    }
+
+    @Override
+    public long getLinkQueueMillis() {
+        return eventLoop.getTimeMillis() - linkSampleMillis < MAX_LINK_SAMPLE_AGE_MILLIS ? linkQueueMillis : 0;
     }
 
     @Override

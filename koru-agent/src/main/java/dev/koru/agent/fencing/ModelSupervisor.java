@@ -178,6 +178,11 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         reconcile();
     }
 
+    /** Lets downloads yield to the queue on the robot's link. */
+    public void onQueueingDelay(long queueMillis) {
+        planner.onQueueingDelay(queueMillis);
+    }
+
     public void onGrantRefusal(GrantRefusal refusal) {
         grantRequester.onRefusal(refusal);
         if (refusal.getReason() == GrantRefusal.Reason.REASON_RATE_LIMITED) {

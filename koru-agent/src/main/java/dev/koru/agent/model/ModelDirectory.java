@@ -255,6 +255,11 @@ public final class ModelDirectory implements ModelSource {
         }
 
         @Override
+        public long getLinkQueueMillis() {
+            return listener.getLinkQueueMillis();
+        }
+
+        @Override
         public boolean isPaused() {
             return listener.isPaused();
         }

@@ -48,6 +48,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ModelTransferTest {
@@ -580,6 +581,37 @@ class ModelTransferTest {
 
         assertThat(downloads).allMatch(CompletableFuture::isDone);
         assertThat(servedBytes).isLessThan(3 * content.length);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 200, false", "false, 200, true", "false, 1000, false"})
+    void downloadYieldsToAQueueThatPrecedesItsConnection(boolean background, long queueMillis, boolean completes)
+            throws IOException {
+        startOrigin("origin");
+        simulation.getNetwork().setLatency(Duration.ofMillis(40));
+        CompletableFuture<Boolean> stored = new CompletableFuture<>();
+
+        new ModelDownloader(createContext(robot, "origin"))
+                .startDownload(new FileRequest(digest, content.length), new ModelDownloader.Listener() {
+                    @Override
+                    public void onStored() {
+                        stored.complete(true);
+                    }
+
+                    @Override
+                    public boolean isBackground() {
+                        return background;
+                    }
+
+                    @Override
+                    public long getLinkQueueMillis() {
+                        return queueMillis;
+                    }
+                });
+        simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(stored.isDone()).isEqualTo(completes);
+        assertThat(servedBytes).isBetween(1, completes ? content.length : 50_000);
     }
 
     @Test
