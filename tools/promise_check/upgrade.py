@@ -60,9 +60,10 @@ def upgrade_with_full_stop(check: PromiseCheck, launcher: Path) -> None:
     if list_decisions(check)[: len(expected_decisions)] != expected_decisions:
         check.violations.append("P1: the upgrade changed the saved decisions")
     require_model(check, active_digest)
-    upgrade_agents(check.robots[:2], launcher)
-    require_model(check, active_digest)
+    # The upgrade steps leave old agents until the next rollout, so they must obey the rollback of the active one.
     check.roll_back_and_wait("active", active_digest)
+    require_model(check, promoted_digest)
+    upgrade_agents(check.robots[:2], launcher)
     require_model(check, promoted_digest)
 
     next_digest = promote_model(check, "promoted-after")
