@@ -15,6 +15,11 @@ ratio of reported to counted events, which a rise on both models changes.
 **Fix.** `ChartLog` is that log. `ChartGrid` divides the time between two samples only if no robot switched in it and the amount of work was steady, so each point's baseline is
 measured. The scale omits the events since the onset if the controls have risen too.
 
+**Rises that the debounce drops.** A second model tester saw a rise of x8 on both models at one site drawn at x1.1, and the rate before it at x0.15. The controls had 329 reported events but
+7 counted ones, so they had not "risen". Their raw events now show that too (`FloodEvidenceTest`).
+
+**Open.** The lines use the present baseline, which can follow a rise on both models. Under x300 it was about nine times the earlier one, so the line lay at x34. A fix needs the baseline of the onset.
+
 **Ratios.** After the promotion, the controls were a few events of robots that switched late, so an unaffected metric showed x1.53. A probe's controls are no better for the totals of the
 watch: under a sevenfold rise on both models they would have given x0.43, because they cover only the bad time. Those ratios are now against the baseline alone. The ratio since the onset uses the controls
 once they are more precise than the baseline, which takes 50 events, and have 5% of the canaries' work.

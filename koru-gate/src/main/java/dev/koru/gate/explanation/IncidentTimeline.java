@@ -37,6 +37,9 @@ public final class IncidentTimeline {
     /** Controls above this multiple of their baseline have risen too. */
     private static final double MIN_COMMON_RISE = 1.5;
 
+    /** The same for their raw events, which show a rise that the debounce drops. Ordinary bursts stay below it. */
+    private static final double MIN_COMMON_RAW_RISE = 5;
+
     /** How much of an overflowed log must precede an onset. */
     private static final long MIN_LEAD_MILLIS = 30_000;
 
@@ -206,10 +209,14 @@ public final class IncidentTimeline {
                         .mapToLong(ProbeView::getStartMillis)
                         .max()
                         .orElse(onsetMillis);
-        double rawEventsPerCounted = estimateRawEventsPerCounted(
-                control.countSince(riseMillis) > MIN_COMMON_RISE * control.sumExpected(riseMillis, nowMillis + 1)
-                        ? Math.max(minMillis, riseMillis)
-                        : Long.MAX_VALUE);
+        long scaleEndMillis = Math.max(minMillis, riseMillis);
+        double earlierScale = estimateRawEventsPerCounted(scaleEndMillis);
+        double overallScale = estimateRawEventsPerCounted(Long.MAX_VALUE);
+        boolean haveControlsRisen = control.countSince(riseMillis)
+                        > MIN_COMMON_RISE * control.sumExpected(riseMillis, nowMillis + 1)
+                || countRawControlEvents(scaleEndMillis)
+                        > MIN_COMMON_RAW_RISE * earlierScale * control.sumExpected(scaleEndMillis, nowMillis + 1);
+        double rawEventsPerCounted = haveControlsRisen ? earlierScale : overallScale;
         double[] canaryRatios = computeRatios(times, true, rawEventsPerCounted);
         double[] controlRatios = computeRatios(times, false, rawEventsPerCounted);
         for (int index = 0; index + 1 < times.length; index++) {
@@ -226,6 +233,16 @@ public final class IncidentTimeline {
                 point.setControlRatio((float) controlRatios[index]);
             }
         }
+    }
+
+    private long countRawControlEvents(long fromMillis) {
+        long[] count = {0};
+        context.rawEventLog.visitEvents(
+                metric,
+                fromMillis,
+                (timeMillis, cohort, onCandidate, eventCount) ->
+                        count[0] += !onCandidate && members.get(cohort) ? eventCount : 0);
+        return count[0];
     }
 
     /** Returns one arm's reported events over its baseline between adjacent {@code times}, or NaN if it hardly worked. */
