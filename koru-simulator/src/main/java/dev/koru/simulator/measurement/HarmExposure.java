@@ -44,20 +44,22 @@ public record HarmExposure(
             if (harmful.isEmpty() || scriptedOnsetMillis >= endMillis) {
                 return;
             }
+            // A robot that a probe had withdrawn before the onset has only returns.
+            boolean withdrawn = harmful.size() < activations.size() && harmful.get(0).startMillis() > scriptedOnsetMillis;
+            List<Activation> returns = withdrawn ? harmful : harmful.subList(1, harmful.size());
             long revertMillis = Math.min(harmful.get(0).revertStartMillis(), endMillis);
-            boolean reachable = robot.isReachable(scriptedOnsetMillis, revertMillis);
-            long returnMillis =
-                    harmful.stream().skip(1).mapToLong(this::computeHarmMillis).sum();
+            boolean timed = !withdrawn && robot.isReachable(scriptedOnsetMillis, revertMillis);
+            long returnMillis = returns.stream().mapToLong(this::computeHarmMillis).sum();
             synchronized (this) {
-                if (reachable) {
+                if (timed) {
                     firstRevertMillis.accept(revertMillis);
                 }
-                if (reachable && withdrawalMillis <= revertMillis) {
+                if (timed && withdrawalMillis <= revertMillis) {
                     evidenceDelays.accept(revertMillis - withdrawalMillis);
                 }
-                returnedRobotCount += harmful.size() > 1 ? 1 : 0;
+                returnedRobotCount += returns.isEmpty() ? 0 : 1;
                 maxReturnMillis = Math.max(maxReturnMillis, returnMillis);
-                robotMillis += computeHarmMillis(harmful.get(0)) + returnMillis;
+                robotMillis += harmful.stream().mapToLong(this::computeHarmMillis).sum();
             }
         }
 

@@ -98,6 +98,16 @@ class RolloutMeasurerTest {
     }
 
     @Test
+    void hasNoFirstRevertOfARobotThatWasWithdrawnBeforeTheOnset() {
+        history.addEvent(10_000).setSwitchStartedModelId(OLD_MODEL);
+        history.addEvent(10_000).setSwitchCompletedModelId(OLD_MODEL);
+        history.activateCandidate(25_000);
+        history.addEvent(28_000).setSwitchStartedModelId(OLD_MODEL);
+
+        assertThat(measureRollout().exposure()).isNull();
+    }
+
+    @Test
     void selectsNearestRanks() {
         assertThat(Distribution.summarizeValues(LongStream.rangeClosed(1, 2_000).map(value -> 2_001 - value)))
                 .isEqualTo(new Distribution(2_000, 1, 1_000, 1_800, 1_980, 1_998, 2_000));
