@@ -45,11 +45,13 @@ public record HarmExposure(
                 return;
             }
             // A robot that a probe had withdrawn before the onset has only returns.
-            boolean withdrawn = harmful.size() < activations.size() && harmful.get(0).startMillis() > scriptedOnsetMillis;
+            boolean withdrawn =
+                    harmful.size() < activations.size() && harmful.get(0).startMillis() > scriptedOnsetMillis;
             List<Activation> returns = withdrawn ? harmful : harmful.subList(1, harmful.size());
             long revertMillis = Math.min(harmful.get(0).revertStartMillis(), endMillis);
             boolean timed = !withdrawn && robot.isReachable(scriptedOnsetMillis, revertMillis);
-            long returnMillis = returns.stream().mapToLong(this::computeHarmMillis).sum();
+            long returnMillis =
+                    returns.stream().mapToLong(this::computeHarmMillis).sum();
             synchronized (this) {
                 if (timed) {
                     firstRevertMillis.accept(revertMillis);
@@ -59,7 +61,8 @@ public record HarmExposure(
                 }
                 returnedRobotCount += returns.isEmpty() ? 0 : 1;
                 maxReturnMillis = Math.max(maxReturnMillis, returnMillis);
-                robotMillis += harmful.stream().mapToLong(this::computeHarmMillis).sum();
+                robotMillis +=
+                        harmful.stream().mapToLong(this::computeHarmMillis).sum();
             }
         }
 
