@@ -82,3 +82,13 @@ Directives are sent only when their content changes. That alone has a gap: a lag
 ## TLS
 
 PKIX validation would make a robot with a reset clock reject its gateway, and so miss a rollback. The trust manager therefore checks one signature against one root, and the expiry of robot certificates only. Two costs appeared only in the simulator: verifying the same node certificate took 70% of a robot's handshake, and building a key store took over 10 ms per robot. A cache and a plain key manager removed both.
+
+## A profile at 18,000 frames a second
+
+`benchmarks/fan-out` runs one gateway alone. It used 34 µs per frame, against 70 at 3,500 frames a second in a whole cluster, and 28 for nats-server, which
+discards the frames. By `perf`, 46% is compiled Java, 36% the kernel, 11% BoringSSL and 4% the collector. No Java method has 3%: the cost is a cache miss on each object of a
+connection that is visited once a second.
+
+Two changes followed: a message is flushed at once instead of in a later task, and one timer per 50 ms replaces the timer per frame that resets `TCP_QUICKACK`, which had 3% of the
+samples. Together they gave 33.0 µs against 34.1, and the same fan-out. That is one run each on a loaded machine, so it is within the noise. Reaching 15 µs needs fewer objects per
+connection than Netty's pipeline and `SslHandler` have, or fewer frames.

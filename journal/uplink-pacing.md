@@ -29,3 +29,19 @@ a stall of 1.5 s. `BlockPacerTest` keeps its unbounded-queue cases.
 
 With a router queue of only 50 ms, loss is the only signal. In the model a replay then has a summary delay of 7 s at the 99th percentile, with the link 94% used.
 The round trip includes the downlink, so a download that fills that queue also holds raw reports, down to 16 bytes a second.
+
+## Results
+
+1,000 robots at one site with 100 reports a second each, an uplink at 80% of that load, and four shared cores. Each row is one rollout, and none had a violation.
+
+| Case; seed | Version | `onset_to_revert`, s | Link used; by data stored once | Dials per lost connection |
+|---|---|---|---|---|
+| Real TCP behind HTB; 3102 | An earlier one, which always paced | 5.0 | 100% from the fifth second; not measured | 2 dials in all |
+| `limits/uplink`; 3111 | Final pacer | 5.4 | 100%; 94% | None lost |
+| `limits/uplink-replay`; 3103, 3104 | Pacing alone | 12.6, 10.9 | 82%; 59%, 61% | 4.9, 4.8 |
+| The same; 3107 | Second attempt after 4 s, and no block before the first answer | 6.2 | 86%; 73% | 2.3 |
+| The same; 3113 | Second attempt after 1 s, which clusters with regions keep | 8.1 | 85%; 67% | 3.0 |
+| The same; 3114 | Second attempt after 3 s (final) | 172, see below | 85%; 71% | 2.2 |
+
+The replay's 110 s include the 12 s outage, so at most 89% can be used. Its first 20 s after the outage carry handshakes and repeated summaries, with heavy loss.
+In seed 3114 the gate had withdrawn the candidate for a probe 47 s before the onset, and proved the harm with short returns, so that time says nothing about the link.
