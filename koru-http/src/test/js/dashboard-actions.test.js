@@ -186,20 +186,21 @@ test("a site is rolled back alone, by its own team or by selection", async () =>
   await cluster.runCommand("rollout", "rollback", "wide");
 });
 
-test("a promoted rollout does not change when the next one starts", async () => {
+test("a promoted rollout shows the canaries of the next one as superseded, not as rolled back", async () => {
   await cluster.startRelease("promoted");
   for (const reason of ["stage 2", "promotion"]) {
     await cluster.runCommand("rollout", "advance", "promoted", "--override", "--reason", reason);
   }
   await openPage("promoted");
   await page.locator("#map-legend").getByText("300 promoted").waitFor();
-  const readCounts = () => page.locator("#figures, #map-legend").allInnerTexts();
-  const counts = await readCounts();
   await cluster.startRelease("next");
   await page.getByRole("link", { name: "next" }).waitFor();
   await page.waitForResponse("**/progress");
   await page.waitForResponse("**/progress");
-  assert.deepEqual(await readCounts(), counts);
+  assert.deepEqual(await page.locator("#figures, #map-legend").allInnerTexts(), [
+    "Cohorts assigned the model\n150 of 300\nRobots assigned the model\n150\nCohorts rolled back\n0",
+    "■ 0 canary■ 150 promoted■ 0 on the old model for a probe or swap■ 0 rolled back■ 150 superseded■ 0 without the model",
+  ]);
   assert.match(await page.locator("#progress").innerText(), /^Promoted on 300 robots(?![^]*roll(ed-)?back)/);
   await cluster.runCommand("rollout", "rollback", "next");
 });
