@@ -1,13 +1,93 @@
 # Where the time goes, with regions
 
+**At 42,000 robots the machines wait for the statistics, and then for the last robot's packet. At 1,000,000, each controller's gate thread is the bottleneck.**
+
 ## Questions for separate machines
 
-One machine has no round trips, loss or regions of its own. On the regional network of [the first table](where-time-goes-9eedafde.md), at 42,000 robots:
+One machine has no round trips, loss or regions of its own. On the regional network of [the first table](where-time-goes-9eedafde.md):
 
-1. How much of `evidence_to_revert` do nearest gateways, orders on both paths and the larger windows remove, and what remains?
+1. At 42,000 robots, how much of `evidence_to_revert` do nearest gateways, orders on both paths and the larger windows remove, and what remains?
 2. What does the loss of each region add, and how many dials does it cause?
-3. What do the counters that bypass the partitions gain by themselves, with and without the ingest nodes?
+3. What do the counters that bypass the partitions gain, with and without the ingest nodes?
+4. At 1,000,000 robots, is the storm sustained without elections, at what CPU time per report, and does the fleet survive a region's loss?
 
-At 1,000,000 robots, which no smaller run predicts, because batches per partition grow with the number of gateways:
+## Set-up
 
-4. Is the storm sustained without elections, at what CPU time per report, and does the fleet survive a region's loss?
+The layouts and scenarios are those of the first table, with `region` on every node. Traffic is tunnelled on the machines' own cores, whose speeds differ by up to a factor of 2.
+All runs predate [withdraw-first](withdraw-first.md). Each build ran once, with several rollouts, so old and new did not alternate three times.
+
+| Run | Commit; seed | Adds | Gateways | History |
+|---|---|---|---|---|
+| Old | `9eedafde`; 9202 | | 12, on run B's machines | No violation |
+| A | `a4b9fec0`; 9201 | Regions, nearest gateways, orders on both paths, windows | 6 | No violation |
+| B | `39873f2c`; 9202 | Counters straight to the controllers and on the standby; dials hedged across regions | 12 | **2 violations** |
+| M | `a62c0901`; 9204 | 1,000,000 robots; uplink pacing | 132 | **Not checked** |
+
+Run B flagged 46 timely reports of two robots as late. A silent standby had been activated seconds before its first frame; `9689b694` fixes that, and has not run on separate machines.
+Run M was stopped by mistake 17 s into its history check.
+
+## Phases
+
+Milliseconds, for each rollout without a fault. The first of each run has cold JVMs. A robot's switch adds 200.
+
+| Phase | Old | A | B | M |
+|---|---|---|---|---|
+| Onset to the reference gate's alarm | | 1,509; 1,486; 1,639 | 1,485; 1,754; 2,044 | 1,315; 862; 996 |
+| That alarm to the first order | | 95; 341; 28 | **395**; 17; 25 | **1,137; 1,074; 674** |
+| Order to half of the robots | | 186; 112; 117 | 135; 120; 127 | 145; 155; 125 |
+| to 90% | | 371; 252; 242 | 202; 176; 180 | 299; 308; 243 |
+| to 99% | | 913; 400; 385 | 250; 232; 274 | 689; 665; 405 |
+| to the last | | 1,214; 676; 441 | 451; 393; 424 | **2,961; 2,762; 2,449** |
+| Workers finished: half; 90%; last, of the third rollout | | 239; 437; 441 | 323; 398; 424 | 619; 721; 2,449 |
+| `evidence_to_revert` | 978; 1,045; 804 | 1,309; 1,017; 469 | **846**; 410; 449 | **4,098; 3,836; 3,123** |
+| Its limit, as in the first table | 180 | 180 | 180 | 190 |
+| `onset_to_revert` | 3,546; 2,786; 2,372 | 3,336; 2,781; 2,322 | 2,535; 2,366; 2,697 | 7,283; 4,901; 4,707 |
+
+## Use of the machines, from the onset to 90% of the robots
+
+Shares of all cores: Java; kernel and tunnel; stolen by the host; idle. B is its second rollout and M its third.
+
+| Role | B | M | Disks busy | Waits for |
+|---|---|---|---|---|
+| Controller | 6; 4; 0; 89% | 19; 16; 14; 52% | 0% | B: events. M: its one gate thread |
+| Ingest | 5; 3; 2; 90% | 18; 12; 13; 56% | 2%; 11% | Batches. It is no longer on the path of a revert |
+| Gateway | 13; 15; 7; 66% | 16; 18; 22; 44% | 2%; 3% | Frames, and then the order |
+
+**The gate thread.** In M it used 0.25 to 0.4 cores before the harm, and 0.92 to 0.99 during it, on every controller. A flight recording of the second rollout
+has 75% of its samples in the detectors: 26 to 36% in `CusumDetector.confirmFastAlarms`, which builds a `RateComparison` per local alarm, and 38 to 46% in the
+interim looks, mostly in `RateComparison.narrowScope`. The recording continues for 5 s after the order, so it does not show what preceded that.
+
+**The last robots.** In B, the slowest worker's last robot got the order on its standby, 120 to 140 ms after the 99.9th percentile or sooner.
+In M's first rollout the two slowest workers shared one machine, whose median robot took three times the fleet's; the simulated robots lagged by up to 8 s in that run, and hosts stole a fifth of the CPU time.
+So part of M's tail is the load generator. The gateways also retransmitted 1.4 to 4.3% of their packets, against a configured loss of 0.5%.
+
+## Faults
+
+One rollout each. A region was cut off for 16 s, from about 2 s before the onset.
+
+| Fault | Run | `evidence_to_revert` | Alarm to order | 99% deliver again after | Dials per lost connection |
+|---|---|---|---|---|---|
+| East; west; Europe cut off | A | **12,275; 2,813; 12,231** | 992; 1,099; 24 | 6.3; 5.9; 7.2 s | 0.9; 1.1; 1.0 |
+| The same | B | 963; 1,383; 1,160 | 18; 62; 42 | 6.2; 5.6; 5.3 s | 1.0 each |
+| Every ingest process frozen for 40 s, from 10 s before the onset | B | 304 | 21 | | |
+
+- In A, incidents of the robots on the lost gateways waited for the 3 s silence timeout. The copy of their counters on the standby removed that second.
+- In A, a few robots without a standby dialled the lost region for 10 s. Six gateway processes also reached their 20,000 descriptors after a cut, and evicted standbys, so B has twelve. B's gain is that of both changes.
+- In M, the east was cut off for 36 s, but only from 7.5 s after the onset, so **the revert under that fault is unmeasured**. The fleet did not collapse: at most 177,000 robots were stale in a 5 s sample,
+  and under 1% after about 16 s, with later peaks of 1.6%. The storm fell to about 8 million reports/s for 10 s. The freshness p99 stayed above 4 s until after the heal.
+
+## Throughput
+
+| | 9eedafde | Now |
+|---|---|---|
+| 42,000: backlog of 32 million reports during a storm (`39873f2c`, seed 9203, no violation) | 300,000 reports/s | 1,660,000 reports/s, with a freshness p99 of 539 ms. The gate began one probe of one cohort of that good model |
+| 1,000,000: storm | 1 to 9 million reports/s | 9.5 to 10.7 million in the first two storms, and 8.5 to 11.3 in the third, before the cut |
+| Elections without a fault | 125 | **6**, and one of the controllers during the import. Ingest nodes had 20 collection pauses of over 250 ms, the longest 1.1 s |
+| Server CPU per report, in the 8 s before each onset | 14 µs or more | **6.9; 8.8; 7.4 µs**, of which the gateways have three quarters. The second includes flight recordings |
+
+## What stands in the way
+
+1. At 1,000,000: the gate thread, collection pauses on ingest nodes, and 52 to 62 gateway cores.
+2. Every robot of a rollout opens a download connection at its start. At 1,000,000 that raised the freshness p99 to 1.7 to 9 s, and closed 290,000 connections in the first rollout.
+3. The first rollback of a process is slow by about 400 ms between the alarm and the order.
+4. With a region cut off, the last robots have one path, so each lost packet costs a retransmission timeout.
