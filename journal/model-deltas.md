@@ -45,3 +45,9 @@ With the first compiler only, SHA-256 runs at 97 MB/s, and with the optimizing o
 
 A directives file would work too, but prints a line on standard output. One loop for each width of float raised decoding from 250 to 300 MB/s, and, with sampled
 means, encoding from 180 to 205 MB/s.
+
+## Where the time goes
+
+`benchmarks/model-deltas/run` applies the 2% update at 104 MB/s of the file, or 270 Mbit/s of the delta, in two runs on a loaded machine, before and after that change. The goal of
+500 Mbit/s needs 190 MB/s. Decoding alone runs at 300 MB/s of CPU time, and storing incompressible data, with its hash and fsyncs, at 300 MB/s of wall time. They share one thread, so
+together they allow 150 MB/s. The rest was not measured; reading the base and the JIT's warm-up are the candidates. Decoding on a second thread while the first waits for the disk was not tried.

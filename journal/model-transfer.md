@@ -56,6 +56,9 @@ progress lines give the times to within 5 s. One run each, with six canaries and
 A gateway without a canary defers nothing, so the delay has to do it. We think that connections which opened behind the canaries' queue took it for the link's latency.
 The main connection knows the empty link. A window below one chunk becomes a pause of up to 4 s, because 1,000 robots with 4 KiB each fill 10 Mbit/s for 3.3 s.
 
+With 114 robots downloading 50 MB each over 10 Mbit/s, a rollback reached the 21 canaries 103 ms after it was saved (one run; 890 ms at `9eedafde`). The summaries' age at
+the 99th percentile was 0.4 s, against 0.2 s on the idle link, and 1.5 s in the five seconds after those robots had all reconnected.
+
 ## Hard links and fingerprints
 
 A link changes a file's change time, and so the fingerprint of the fallback that shares it.
