@@ -17,7 +17,6 @@ import dev.koru.api.rollout.StageSpec;
 import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.controller.testing.EdgeNode;
 import dev.koru.controller.testing.Inventories;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -40,7 +39,7 @@ class GateInventoryTest {
         edge.setTakeoverFactors(id ->
                 id >= 40 && id < 44 && edge.getDesiredDigest(id).equals(ControllerCluster.getDigest("v2")) ? 12 : 1);
 
-        cluster.awaitRelease(status -> status.rolledBackCohortCount() > 0, Duration.ofHours(1));
+        cluster.awaitRelease(status -> status.rolledBackCohortCount() > 0);
         assertThat(cluster.listDecisions())
                 .filteredOn(decision -> decision.kind() == DecisionKind.COHORT_ROLLBACK)
                 .flatExtracting(Decision::cohortIds)

@@ -98,7 +98,7 @@ class GateRunnerTest {
         assertThat(explainRelease().probes()).isNotEmpty();
 
         cluster.getMachine(cluster.awaitLeader()).kill();
-        cluster.awaitRelease(status -> status.rolledBackCohortCount() > 0, Duration.ofHours(1));
+        cluster.awaitRelease(status -> status.rolledBackCohortCount() > 0);
 
         assertThat(cluster.listDecisions())
                 .filteredOn(decision -> decision.kind() == DecisionKind.COHORT_ROLLBACK)

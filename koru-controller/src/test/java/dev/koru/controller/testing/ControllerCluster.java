@@ -299,11 +299,7 @@ public final class ControllerCluster {
 
     /** Polls the status of "release" until {@code condition} holds. */
     public RolloutStatus awaitRelease(Predicate<RolloutStatus> condition) {
-        return awaitRelease(condition, TIMEOUT);
-    }
-
-    public RolloutStatus awaitRelease(Predicate<RolloutStatus> condition, Duration timeout) {
-        for (long second = 0; second < timeout.toSeconds() && !condition.test(getReleaseStatus()); second++) {
+        for (long second = 0; second < TIMEOUT.toSeconds() && !condition.test(getReleaseStatus()); second++) {
             runSeconds(1);
         }
         RolloutStatus status = getReleaseStatus();
