@@ -22,8 +22,8 @@ final class PeriodPlanner {
 
     private static final double MAX_PROBABILITY = 0.25;
 
- /** The least probability, or 1 / n for n cohorts if that is higher. TARGET_EVENT_RATE alone would allow many minutes without a return. */
- private static final double MIN_PROBABILITY = 1 / 12.0;
+    /** The least probability, or 1 / n for n cohorts if that is higher. TARGET_EVENT_RATE alone would allow many minutes without a return. */
+    private static final double MIN_PROBABILITY = 1 / 12.0;
 
     // A scope that would have fewer than QUIET_EVENT_COUNT harmed events in QUIET_SECONDS raises that up to this.
     private static final double MAX_QUIET_PROBABILITY = 0.4;
@@ -117,8 +117,12 @@ final class PeriodPlanner {
         if (buildUpMillis > 0) {
             return BUILD_UP_PROBABILITY;
         }
-        if (floods) { return Math.min(MAX_FLOOD_PROBABILITY, FLOOD_RETURN_COUNT / cohorts.length); }
- return Math.max(Math.min(MAX_PROBABILITY, Math.max(MIN_PROBABILITY, 1.0 / cohorts.length)),    Math.min(
+        if (floods) {
+            return Math.min(MAX_FLOOD_PROBABILITY, FLOOD_RETURN_COUNT / cohorts.length);
+        }
+        return Math.max(
+                Math.min(MAX_PROBABILITY, Math.max(MIN_PROBABILITY, 1.0 / cohorts.length)),
+                Math.min(
                         doubtsHarm
                                 ? DOUBT_PROBABILITY
                                 : maxProbability / (alternates ? Math.sqrt(computeEventLimit(cohort)) : 1),

@@ -99,7 +99,7 @@ class SequentialProbeTest {
         SimulatedFleet fleet = startWatch(6, 1, createSpec(), 2);
         fleet.setBehavior(multiplyTakeovers(4).andThen(robot -> robot.pickFailureShare *= robot.onCandidate ? 4 : 1));
 
- assertThat(fleet.awaitRollback(Duration.ofHours(1)).getCohortIdsList()).isEmpty();
+        assertThat(fleet.awaitRollback(Duration.ofHours(1)).getCohortIdsList()).isEmpty();
     }
 
     @Test
