@@ -53,3 +53,17 @@ The threads' CPU time is that of the whole run, from `/proc`. No run had a viola
 
 `9eedafde` had needed 3.05 µs, for 756,000 reports/s. Between the waves of the storm, the p99 of each 5 s was 132 to 186 ms, against 101 to 117. The rest of the p99 comes from the rollback's wave
 of statuses, in which the simulated robots also lagged by 0.6 to 1.0 s. `4b617b3c` counts activations as well.
+
+## With applying slowed twofold
+
+The same runs with seeds 9211 to 9213, and `PartitionStateMachine.apply` spinning for as long as it had taken, in both commits.
+
+| | `9eedafde` | `598dfc2c` |
+|---|---|---|
+| Connected, rolled back and ended | 0 of 3: no acknowledgements, and 25,000 dials a second | 3 of 3, with the usual number of dials |
+| Reports/s | | 995,000; 983,000; 975,000 |
+| Freshness p99, ms | | 7,455; 2,207; 3,023 |
+| Violations | | **2; 5; 4** |
+
+The kinds of those violations were not recorded. A further run to read them reached its timeout of 215 s, on a host that delayed it. That commit had a bug, since fixed in `1e2e53ea`, which flagged a few timely
+reports as late. Whether it explains them is not known, so repeat this run.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a restarted replica, whose disk may be an older copy, counts toward majorities again. Either condition
@@ -29,6 +30,7 @@ final class RestartRule {
     private final Map<String, RaftMessage> responses = new TreeMap<>();
     private long round = 1;
     private EntryId minimumLastId = EntryId.ZERO;
+    private @Nullable EntryId polledLastId;
     private long spentTerm;
 
     RestartRule(NodeState state) {
@@ -88,8 +90,16 @@ final class RestartRule {
     private void evaluatePoll() {
         if (listPeerNames().stream().allMatch(this::hasAnsweredRound)
                 && Configurations.hasMajority(findLatestConfiguration(), this::hasOriginalDisk)) {
-            finishRecovery(getLastId(findMostAdvancedState(StateResponse::getElectable)));
+            finishRecovery(selectMinimumLastId(getLastId(findMostAdvancedState(StateResponse::getElectable))));
         }
+    }
+
+    /** Any one poll suffices. Following the later ones upward would never end while a peer's answers overtake the leader's entries. */
+    private EntryId selectMinimumLastId(EntryId latestId) {
+        if (polledLastId == null || latestId.isBehind(polledLastId)) {
+            polledLastId = latestId;
+        }
+        return polledLastId;
     }
 
     private void finishRecovery(EntryId newMinimumLastId) {
