@@ -56,13 +56,13 @@ public record RolloutPlan(
      * An upper bound on the downloads at the site whose uplink needs longest. Compression and deltas reduce it.
      *
      * @param robotBytes the size of the files that one of its robots lacks
-     * @param siteBytes the sum over its robots, or with a site cache each file once
+     * @param uplinkBytes the sum over its robots, or with a site cache each file once
      * @param bytesPerSecond the site's download rate
      * @param rateAssumed whether the site has no download rate, so that 100 Mbit/s is assumed
      * @param seconds the time that the bytes need at that rate
      */
     public record Transfer(
-            String site, long robotBytes, long siteBytes, long bytesPerSecond, boolean rateAssumed, double seconds) {}
+            String site, long robotBytes, long uplinkBytes, long bytesPerSecond, boolean rateAssumed, double seconds) {}
 
     /**
      * One stage of a plan.

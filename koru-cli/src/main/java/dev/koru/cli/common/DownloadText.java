@@ -24,7 +24,7 @@ public final class DownloadText {
         return "at most %s, for %s to %s at %s%s Mbit/s (%s per robot)"
                 .formatted(
                         TextFormats.formatSeconds(transfer.seconds()),
-                        formatBytes(transfer.siteBytes()),
+                        formatBytes(transfer.uplinkBytes()),
                         transfer.site(),
                         transfer.rateAssumed() ? "an assumed " : "",
                         BigDecimal.valueOf(transfer.bytesPerSecond() * 8, 6)

@@ -59,11 +59,11 @@ public record TransferEstimator(ModelStore store) {
                         allRobotsBytes += sumSizes(files) * group.getValue();
                         maxRobotBytes = Math.max(maxRobotBytes, sumSizes(files));
                     }
-                    long siteBytes = cachedSites.contains(site.getKey()) ? sumSizes(distinctFiles) : allRobotsBytes;
+                    long uplinkBytes = cachedSites.contains(site.getKey()) ? sumSizes(distinctFiles) : allRobotsBytes;
                     long limit = DownloadRates.getBytesPerSecond(state.getSettings(), site.getKey());
                     long rate = limit == 0 ? DEFAULT_BYTES_PER_SECOND : limit;
                     return new RolloutPlan.Transfer(
-                            site.getKey(), maxRobotBytes, siteBytes, rate, limit == 0, (double) siteBytes / rate);
+                            site.getKey(), maxRobotBytes, uplinkBytes, rate, limit == 0, (double) uplinkBytes / rate);
                 })
                 .max(Comparator.comparingDouble(RolloutPlan.Transfer::seconds))
                 .orElse(new RolloutPlan.Transfer("", 0, 0, DEFAULT_BYTES_PER_SECOND, true, 0));
