@@ -18,7 +18,21 @@ A withdrawal is cheap and reversible, so it now needs only moderate posterior od
 | Escapes | 3 | 2 | |
 
 The aim was 0.45 for the excess. Trials that a direct rule decides gain little, and they are over a quarter of all. A rollback of the fleet or of one cohort comes later than before.
-The gate needs about twice the CPU time for a good rollout.
+A trial needs 1.2 to 2 times the CPU time.
+
+With the same seed and size:
+
+| Scenario | Trials | Figure | `9eedafde` | Withdraw-first |
+|---|---|---|---|---|
+| `harm-interference` | 24 | Median and mean excess | 333, 786 | 156, 177 |
+| `harm-several-metrics` | 24 | | 240, 599 | 86, 102 |
+| `harm-metric-shocks` | 24 | | 96, 134 | 57, 76 |
+| `harm-slow-switches` | 24 | | 97, 124 | 54, 81 |
+| `good-life`, 6 h watch | 40 | False rollbacks | 0 | 0 |
+| | | Switches per robot | 4.9 | 5.2 |
+| | | Time on the old model | 1.0% | 1.5% |
+
+Forty trials bound the false rollbacks only to 7%, so the bound of 1% rests on the exact test and has yet to be measured.
 
 ## What each change gave
 
