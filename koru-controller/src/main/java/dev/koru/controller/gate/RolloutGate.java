@@ -158,8 +158,7 @@ final class RolloutGate implements AutoCloseable {
                 paused,
                 Rollouts.hasUnacknowledgedRollback(rollout),
                 frozenSiteIds,
-                inputs.partitions().listFreshPartitionIds(),
-                FeatureLevels.supportsSequentialProbes(state.getSettings()));
+                inputs.partitions().listFreshPartitionIds());
     }
 
     Optional<Long> findDataAgeMillis() {

@@ -17,7 +17,6 @@ import dev.koru.gate.detector.incident.BurstWeights;
 import dev.koru.gate.detector.incident.CusumDetector;
 import dev.koru.gate.detector.incident.FloodRule;
 import dev.koru.gate.detector.incident.GrossHarmRule;
-import dev.koru.gate.detector.incident.PosteriorDetector;
 import dev.koru.gate.state.RolloutContext;
 import dev.koru.gate.state.ScopeMapping;
 import dev.koru.protocol.BuiltInMetrics;
@@ -27,7 +26,6 @@ import java.util.List;
 public final class DetectorSet implements CountListener {
     private static final long STAGE_SAMPLE_INTERVAL_MILLIS = 10_000;
 
-    public final PosteriorDetector posteriorDetector;
     public final CusumDetector cusumDetector;
     public final CohortRule cohortRule;
     public final RateRule rateRule;
@@ -62,7 +60,6 @@ public final class DetectorSet implements CountListener {
         canaryDetector = new CanaryDetector(context);
         rateRule = new RateRule(context);
         cusumDetector = new CusumDetector(context, grossHarm, cohortRule, siteRule);
-        posteriorDetector = new PosteriorDetector(context, grossHarm);
         crashRule = new CrashRule(context);
         silenceRule = new SilenceRule(context);
         shutdownRule = new ShutdownRule(context);
@@ -90,13 +87,10 @@ public final class DetectorSet implements CountListener {
                 silenceRule,
                 shutdownRule,
                 stopLoopRule,
-                posteriorDetector,
                 cusumDetector,
                 denseDetectors);
         windowNumber = context.getTimeMillis() / CusumDetector.WINDOW_MILLIS;
         context.assignments.setListener(cohort -> {
-            context.switchTimer.updateCohort(cohort);
-            posteriorDetector.markChanged(cohort);
             cusumDetector.updateCohort(cohort);
             crashRule.markAssigned(cohort);
             silenceRule.markChanged(cohort);
@@ -107,7 +101,6 @@ public final class DetectorSet implements CountListener {
     /** Takes over what the rules of the watch need minutes or hours to collect. */
     public void inheritScores(DetectorSet previous, ScopeMapping mapping) {
         windowNumber = previous.windowNumber;
-        posteriorDetector.inheritScores(previous.posteriorDetector, mapping);
         cusumDetector.inheritScores(previous.cusumDetector, mapping);
         denseDetectors.inheritScores(previous.denseDetectors, mapping);
         silenceRule.inheritLosses(previous.silenceRule);
@@ -149,9 +142,6 @@ public final class DetectorSet implements CountListener {
             cohortRule.addEvent(cohort, metric);
             siteRule.addEvent(cohort, metric, onCandidate, inWashout);
         }
-        if (!inWashout) {
-            posteriorDetector.addEvent(cohort, metric, kind, onCandidate);
-        }
         if (onCandidate && !inWashout) {
             cusumDetector.addEvent(cohort, metric, kind);
             if (kind.isCounted()) {
@@ -172,7 +162,6 @@ public final class DetectorSet implements CountListener {
     @Override
     public void onBacklog(int cohort, long modelId, double workingSeconds) {
         if (modelId == candidateModelId) {
-            posteriorDetector.addBacklog(cohort, workingSeconds);
             cusumDetector.addBacklog(cohort, workingSeconds);
         }
     }
@@ -183,8 +172,6 @@ public final class DetectorSet implements CountListener {
         context.chartLog.onRobotChange(cohort);
         grossHarm.addEarlierTotals(cohort);
         context.assignments.extendWashout(cohort);
-        context.switchTimer.updateCohort(cohort);
-        posteriorDetector.markChanged(cohort);
         cusumDetector.checkWorkingCount(cohort);
         crashRule.markChanged(cohort);
         silenceRule.markChanged(cohort);
@@ -214,7 +201,6 @@ public final class DetectorSet implements CountListener {
             learner.refitBaselines();
         }
         if (windowEnded || refitDue) {
-            posteriorDetector.readBaselines();
             cusumDetector.updateAllCohorts();
         }
     }

@@ -206,9 +206,7 @@ public final class OfflineGate {
                 allowed,
                 conditions.paused(),
                 conditions.rollbackUnacknowledged(),
-                conditions.frozenSiteIds(),
-                conditions.freshPartitionIds(),
-                conditions.supportsSequentialProbes());
+                conditions.frozenSiteIds());
     }
 
     /** Lets the rollout continue after a rollback of some cohorts. */
@@ -284,9 +282,7 @@ public final class OfflineGate {
                 conditions.advanceAllowed(),
                 conditions.paused(),
                 unacknowledged,
-                conditions.frozenSiteIds(),
-                conditions.freshPartitionIds(),
-                conditions.supportsSequentialProbes());
+                conditions.frozenSiteIds());
     }
 
     private void restoreGate() {

@@ -12,7 +12,6 @@ import java.util.Set;
  * @param rollbackUnacknowledged a cohort was rolled back, and no operator has chosen to continue; stops a swap as {@code paused} does
  * @param frozenSiteIds sites in a freeze window; no step there assigns the candidate
  * @param freshPartitionIds the partitions whose own data is fresh. It matters only if {@code dataAgeMillis} is not
- * @param supportsSequentialProbes false while a controller that cannot read their records may become the leader
  */
 public record Conditions(
         long dataAgeMillis,
@@ -20,18 +19,17 @@ public record Conditions(
         boolean paused,
         boolean rollbackUnacknowledged,
         Set<Integer> frozenSiteIds,
-        Set<Integer> freshPartitionIds,
-        boolean supportsSequentialProbes) {
+        Set<Integer> freshPartitionIds) {
     public static final long MAX_DATA_AGE_MILLIS = 5000;
 
-    /** Creates conditions in which all partitions have the same age, at the latest feature level. */
+    /** Creates conditions in which all partitions have the same age. */
     public Conditions(
             long dataAgeMillis,
             boolean advanceAllowed,
             boolean paused,
             boolean rollbackUnacknowledged,
             Set<Integer> frozenSiteIds) {
-        this(dataAgeMillis, advanceAllowed, paused, rollbackUnacknowledged, frozenSiteIds, Set.of(), true);
+        this(dataAgeMillis, advanceAllowed, paused, rollbackUnacknowledged, frozenSiteIds, Set.of());
     }
 
     public boolean isFrozen(Layout layout, int cohort) {
