@@ -41,10 +41,8 @@ public final class GatewayLink {
     /** After this many failures, the cause is the robot's uplink or the whole cluster, which overlapping attempts would load. */
     private static final int COMMON_CAUSE_FAILURE_COUNT = 2;
 
-    private static final long COMMON_CAUSE_ATTEMPT_DELAY_MILLIS = 3000;
-
-    /** With regions, the second attempt still follows soon, in another one, because a whole region may have failed too. */
-    private static final long OTHER_REGION_ATTEMPT_DELAY_MILLIS = 1000;
+    /** The second attempt still follows soon, and in another region, because one region may have failed too. */
+    private static final List<Long> COMMON_CAUSE_ATTEMPT_DELAYS_MILLIS = List.of(1000L, 8000L);
 
     /** Each millisecond of queueing delay beyond the usual postpones a standby's handshake by this many. */
     private static final int STANDBY_DELAY_PER_QUEUEING_DELAY = 10;
@@ -315,7 +313,11 @@ public final class GatewayLink {
             }
         } else if (!attempts.isEmpty()) {
             if (attempts.size() < MAX_CONCURRENT_ATTEMPTS && (active == null || active.isOverdue())) {
-                connectTimer.setDelay(getOverlapDelayMillis());
+                boolean commonCause = active == null && failedAttemptCount >= COMMON_CAUSE_FAILURE_COUNT;
+                connectTimer.setDelay(
+                        commonCause
+                                ? COMMON_CAUSE_ATTEMPT_DELAYS_MILLIS.get(attempts.size() - 1)
+                                : ATTEMPT_DELAY_MILLIS * attempts.size());
             }
         } else if (active == null) {
             long jitterMillis =
@@ -338,15 +340,6 @@ public final class GatewayLink {
             plannedAction = step.action();
             connectTimer.setDeadline(step.timeMillis());
         }
-    }
-
-    private long getOverlapDelayMillis() {
-        if (active != null || failedAttemptCount < COMMON_CAUSE_FAILURE_COUNT) {
-            return ATTEMPT_DELAY_MILLIS * attempts.size();
-        }
-        return attempts.size() == 1 && regions.getRegionCount() > 0
-                ? OTHER_REGION_ATTEMPT_DELAY_MILLIS
-                : COMMON_CAUSE_ATTEMPT_DELAY_MILLIS * attempts.size();
     }
 
     private boolean needsStandby() {
