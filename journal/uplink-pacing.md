@@ -41,7 +41,7 @@ The round trip includes the downlink, so a download that fills that queue also h
 | `limits/uplink-replay`; 3103, 3104 | Pacing alone | 12.6, 10.9 | 82%; 59%, 61% | 4.9, 4.8 |
 | The same; 3107 | Second attempt after 4 s, and no block before the first answer | 6.2 | 86%; 73% | 2.3 |
 | The same; 3113 | Second attempt after 1 s, which clusters with regions keep | 8.1 | 85%; 67% | 3.0 |
-| The same; 3114 | Second attempt after 3 s (final) | 172, see below | 85%; 71% | 2.2 |
+| The same; 3114 | Second attempt after 3 s (not kept: a robot then passed two failed addresses too slowly) | 172, see below | 85%; 71% | 2.2 |
 
 The replay's 110 s include the 12 s outage, so at most 89% can be used. Its first 20 s after the outage carry handshakes and repeated summaries, with heavy loss.
 In seed 3114 the gate had withdrawn the candidate for a probe 47 s before the onset, and proved the harm with short returns, so that time says nothing about the link.
