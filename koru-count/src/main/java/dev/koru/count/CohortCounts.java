@@ -29,6 +29,7 @@ public final class CohortCounts {
     private final FleetCounts fleet;
     private final MetricSums sums;
     private final CohortStops stops;
+    private final LateCounts lateCounts;
     private final RecentTotals recentTotals = new RecentTotals(this);
 
     /** Oldest first. */
@@ -48,6 +49,7 @@ public final class CohortCounts {
         this.fleet = fleet;
         sums = new MetricSums(fleet.sums);
         stops = new CohortStops(fleet);
+        lateCounts = new LateCounts(fleet, id);
     }
 
     /** Returns false until the cohort's partition has published it. All counts are 0 until then. */
@@ -76,6 +78,10 @@ public final class CohortCounts {
 
     public CohortStops getStops() {
         return stops;
+    }
+
+    public LateCounts getLateCounts() {
+        return lateCounts;
     }
 
     /** Returns the working robots that timed out during a failure of the cluster, and are silent unless they return soon. */
@@ -324,6 +330,7 @@ public final class CohortCounts {
             }
         }
         sums.writeRow(row);
+        lateCounts.writeRow(row, sinceVersion);
         if (withFloods) {
             stops.writeRow(row, sinceVersion);
             row.setDeferredSilenceCount(countDeferredSilences());
@@ -337,6 +344,7 @@ public final class CohortCounts {
         }
         sums.shiftClock(shiftMillis);
         stops.shiftClock(shiftMillis);
+        lateCounts.shiftClock(shiftMillis);
         recentTotals.shiftClock(shiftMillis);
     }
 
@@ -351,6 +359,7 @@ public final class CohortCounts {
         } else if (newGeneration != generation && row.getListsAllModels()) {
             generation = newGeneration;
             retainModels(List.of());
+            lateCounts.clear();
             known = false;
         }
     }
@@ -385,6 +394,10 @@ public final class CohortCounts {
                             : 0);
         }
         publishedDeferredSilenceCount = row.getDeferredSilenceCount();
+        lateCounts.applyRow(row, clockOffsetMillis);
+        if (row.getLateRowsCount() > 0) {
+            announceLateCounts();
+        }
         sums.applyRow(row, known, fleet.getTimeMillis());
         if (row.hasStops()) {
             stops.applyRow(row.getStops(), clockOffsetMillis);
@@ -451,6 +464,12 @@ public final class CohortCounts {
     private void announceBacklog(long modelId, double seconds) {
         for (int i = 0; seconds > 0 && i < subscriptions.length; i++) {
             subscriptions[i].listener().onBacklog(subscriptions[i].index(), modelId, seconds);
+        }
+    }
+
+    void announceLateCounts() {
+        for (Subscription subscription : subscriptions) {
+            subscription.listener().onLateCounts(subscription.index());
         }
     }
 

@@ -11,6 +11,9 @@ public interface CountListener {
     /** Called for working time that arrived faster than real time, after the events that came with it. */
     void onBacklog(int cohort, long modelId, double workingSeconds);
 
+    /** Called when the cohort's {@link LateCounts} may have new events. */
+    default void onLateCounts(int cohort) {}
+
     /** Called when a {@link RobotGauge} has changed, except for small changes in the number of working robots. */
     void onRobotChange(int cohort);
 }

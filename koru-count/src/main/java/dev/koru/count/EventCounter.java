@@ -213,6 +213,8 @@ public final class EventCounter {
         TrackedCohort cohort = cohorts.get(cohortId);
         if (cohort != null && count > 0) {
             cohort.counts.addStaleEvents(metricId, modelId, count, occurredMillis);
+            cohort.counts.getLateCounts().addRawEvents(metricId, modelId, occurredMillis, count);
+            cohort.counts.announceLateCounts();
         }
     }
 
@@ -244,6 +246,24 @@ public final class EventCounter {
                     modelId, Math.min(workingSeconds, MAX_CURRENT_AGE_MILLIS / 1000.0) - timelySeconds);
             robot.cohort.counts.addBacklog(modelId, timelySeconds);
         }
+    }
+
+    /** Adds the stale part of uninterrupted work that ended {@code ageMillis} ago, which {@link #addLateWork} omits. */
+    public void addStaleWork(int robotId, long modelId, long workingMillis, long ageMillis) {
+        TrackedRobot robot = findRobot(robotId);
+        if (robot != null) {
+            long currentMillis = Math.max(0, MAX_CURRENT_AGE_MILLIS - ageMillis);
+            robot.cohort
+                    .counts
+                    .getLateCounts()
+                    .addWork(
+                            modelId, counts.getTimeMillis() - ageMillis - currentMillis, workingMillis - currentMillis);
+        }
+    }
+
+    /** Sets whether stale data is kept in the {@link LateCounts}. It is not by default, or after a restore. */
+    public void setLateCounting(boolean enabled) {
+        counts.keepsLateCounts = enabled;
     }
 
     /** Adds to a cohort's {@link MetricSums}. The attempts of a failure metric are its {@code denominator}. */
@@ -319,6 +339,8 @@ public final class EventCounter {
     void countReportedEvents(TrackedRobot robot, int metricId, long modelId, long occurredMillis, long rawCount) {
         if (isStale(robot, occurredMillis)) {
             robot.cohort.counts.addStaleEvents(metricId, modelId, rawCount, occurredMillis);
+            robot.cohort.counts.getLateCounts().addEvents(robot.id, metricId, modelId, occurredMillis, rawCount);
+            robot.cohort.counts.announceLateCounts();
         } else {
             countEvents(
                     robot,

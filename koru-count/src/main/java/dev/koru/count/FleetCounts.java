@@ -26,6 +26,10 @@ public final class FleetCounts {
     final CriticalMetrics criticalMetrics = new CriticalMetrics();
     final ModelCounts emptyModel = new ModelCounts(this, -1, ModelCounts.RETIRED_MODEL_ID);
     long version;
+
+    /** Whether stale data is added to the {@link LateCounts}. */
+    boolean keepsLateCounts;
+
     private @Nullable CohortCounts[] cohortsById = {};
 
     /** The version of each cohort's latest change, so that an update visits only the cohorts that it lists. */
@@ -166,6 +170,7 @@ public final class FleetCounts {
         timeMillis = Math.max(timeMillis, nowMillis);
         if (timeMillis / RecentTotals.DECAY_INTERVAL_MILLIS > previousMillis / RecentTotals.DECAY_INTERVAL_MILLIS) {
             streamCohorts().forEach(cohort -> cohort.getRecentTotals().decay(timeMillis));
+            streamCohorts().forEach(cohort -> cohort.getLateCounts().removeExpiredBuckets());
         }
     }
 

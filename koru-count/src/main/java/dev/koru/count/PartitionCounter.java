@@ -282,6 +282,11 @@ public final class PartitionCounter {
         defersSilence = deferred;
     }
 
+    /** See {@link EventCounter#setLateCounting}. */
+    public void setLateCounting(boolean enabled) {
+        events.setLateCounting(enabled);
+    }
+
     /** Returns a number that grows when there is something to publish. It has no meaning for another instance. */
     public long getVersion() {
         return counts.version;
@@ -401,10 +406,14 @@ public final class PartitionCounter {
                 BuiltInMetrics.WORKING_SHARE,
                 workingMillis * 0.001,
                 Math.max(intervalMillis, workingMillis) * 0.001);
-        if (workingMillis <= 0 || summaryAmbiguous || events.isStale(robot, summaryEndMillis)) {
+        if (workingMillis <= 0 || summaryAmbiguous) {
             return;
         }
         CohortCounts cohort = robot.cohort.counts;
+        if (events.isStale(robot, summaryEndMillis)) {
+            cohort.getLateCounts().addWork(summaryModelId, summaryEndMillis, workingMillis);
+            return;
+        }
         long arrivalIntervalMillis =
                 Math.min(RobotLimits.MAX_SUMMARY_PERIOD_MILLIS, counts.getTimeMillis() - robot.lastArrivalMillis);
         if (counts.getTimeMillis() - summaryEndMillis > EventCounter.MAX_TIMELY_AGE_MILLIS) {

@@ -207,6 +207,10 @@ final class PartitionState {
         return featureLevel >= FeatureLevels.SEVENTH;
     }
 
+    boolean supportsLateCounts() {
+        return featureLevel >= FeatureLevels.SEVENTH;
+    }
+
     /** Returns whether blocks extend an {@link OpenReportPeriod}, instead of rewriting their robot's timeline. */
     boolean supportsOpenReportPeriods() {
         return featureLevel >= FeatureLevels.SEVENTH;

@@ -140,6 +140,7 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
         }
         state.clockMillis = clockMillis;
         state.term = position.term();
+        state.counter.setLateCounting(state.supportsLateCounts());
         state.counter.advanceTime(clockMillis);
         if (state.gateways.removeSilentGateways(clockMillis) || stalled) {
             state.maskSilence();
