@@ -1,5 +1,6 @@
 package dev.koru.agent;
 
+import dev.koru.agent.fencing.HoldResult;
 import dev.koru.agent.fencing.ModelSupervisor;
 import dev.koru.agent.link.GatewayLink;
 import dev.koru.agent.link.GatewaySource;
@@ -7,6 +8,7 @@ import dev.koru.agent.report.FrameSender;
 import dev.koru.agent.report.ReportAttributor;
 import dev.koru.agent.report.ReportCollector;
 import dev.koru.agent.report.ReportContext;
+import dev.koru.agent.report.ReportSource;
 import dev.koru.agent.report.ReportSpool;
 import dev.koru.agent.storage.AgentState;
 import dev.koru.agent.storage.ModelSlot;
@@ -19,6 +21,7 @@ import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.GrantRequest;
 import dev.koru.protocol.wire.Hello;
+import dev.koru.protocol.wire.Hold;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.Summary;
@@ -119,12 +122,27 @@ public final class Agent {
 
     /** Records a report that ends now, under the running model. Reports are numbered from 1 in submission order. */
     public void submitReport(HealthReport report) {
-        collector.addReport(report, eventLoop.getTimeMillis(), attributor.getRunningSource());
+        addReport(report, eventLoop.getTimeMillis(), attributor.getRunningSource());
     }
 
     /** Records a report that may have waited for the agent, under the model that a {@link ReportAttributor} finds for it. */
     public void submitReport(HealthReport report, ReportContext context) {
-        collector.addReport(report, context.endMillis(), attributor.findSource(report, context));
+        addReport(report, context.endMillis(), attributor.findSource(report, context));
+    }
+
+    /** See {@link ModelSupervisor#placeHold}. The caller has verified the origin of {@code request}. */
+    public HoldResult placeHold(Hold request) {
+        return supervisor.placeHold(request);
+    }
+
+    /** Returns the holds that no directive has released. */
+    public List<Hold> listHolds() {
+        return supervisor.getState().getHoldsList();
+    }
+
+    /** Runs {@code onDurable} once the holds of {@code component} are durable. */
+    public void saveHolds(String component, Runnable onDurable) {
+        supervisor.saveState(onDurable);
     }
 
     /** Records adjacent past reports, the last of which ends now. They are stored, and the gate does not read them. */
@@ -197,6 +215,13 @@ public final class Agent {
 
     public long getUnacknowledgedReportCount() {
         return spool.getReportCount();
+    }
+
+    private void addReport(HealthReport report, long endMillis, ReportSource source) {
+        collector.addReport(report, endMillis, source);
+        if (!source.attribution().getAmbiguous()) {
+            supervisor.evaluateGuards(report, source.modelId(), endMillis);
+        }
     }
 
     private void applyDirective() {
@@ -296,6 +321,11 @@ public final class Agent {
         @Override
         public void onSignal(Summary.Builder signal) {
             collector.addSignal(signal);
+        }
+
+        @Override
+        public void onHolds(List<Hold> holds) {
+            sender.setHolds("", holds);
         }
     }
 }

@@ -73,7 +73,7 @@ final class StatusCommand implements Callable<Integer> {
         }
     }
 
-    private static String formatModel(@Nullable String name, String modelId) {
+    static String formatModel(@Nullable String name, String modelId) {
         if (name != null) {
             return name + " (" + modelId + ")";
         }

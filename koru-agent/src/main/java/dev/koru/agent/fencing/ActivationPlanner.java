@@ -137,6 +137,7 @@ final class ActivationPlanner {
     Activation findTarget() {
         for (Activation activation : listActivations(directive.getDesired())) {
             if (!state.isForbidden(activation)
+                    && !state.isHeld(activation.getDigest())
                     && (activation.getCandidate() || !activation.getDigest().equals(state.getKnownGoodDigest()))) {
                 return activation;
             }
@@ -148,7 +149,7 @@ final class ActivationPlanner {
     @Nullable
     String findRetainedDigest() {
         DesiredState desired = directive.getDesired();
-        if (!desired.getWatched()) {
+        if (!desired.getWatched() || state.isHeld(desired.getKnownGood().getDigest())) {
             return null;
         }
         String previousDigest = state.getState().getPrevious().getDigest();

@@ -11,6 +11,7 @@ import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.DirectiveUpdate;
+import dev.koru.protocol.wire.Hold;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.Summary;
 import java.util.ArrayList;
@@ -102,6 +103,7 @@ final class FencingState {
                     .setCohortId(directive.getStableCohortId());
             recordRevocations(next, directive.getDesired());
             ModelSlots.applyDirective(next, directive);
+            HoldRules.applyDirective(next, directive.getDesired());
         }
         Map<Long, RevertOrder> orders = new LinkedHashMap<>();
         if (next.getHighestStamp().getGeneration() != state.getHighestStamp().getGeneration()) {
@@ -148,6 +150,16 @@ final class FencingState {
                 .setKnownGood(state.getKnownGood().toBuilder()
                         .setHardwareRevision(hardwareRevision)
                         .clearOutdated()));
+    }
+
+    void addHold(Hold hold) {
+        AgentState.Builder next = state.toBuilder();
+        HoldRules.addHold(next, hold);
+        updateState(next);
+    }
+
+    boolean isHeld(String digest) {
+        return HoldRules.blocksModel(state, digest);
     }
 
     void discardKnownGood() {
@@ -291,6 +303,7 @@ final class FencingState {
     }
 
     private void updateState(AgentState.Builder builder) {
+        HoldRules.applyHolds(builder);
         AgentState next = builder.build();
         if (!next.equals(state)) {
             int knownGoodChangeCount =

@@ -28,14 +28,17 @@ final class KnownGoodVerification {
 
     /**
      * Returns the robot's known-good model if it must be staged now. That is only the cohort's known-good model, or one of
-     * its fallbacks in a freeze window; otherwise the robot is about to replace it, or the cluster may not have it.
+     * its fallbacks in a freeze window or under a hold; otherwise the robot is about to replace it, or the cluster may not have it.
      */
     Optional<ModelManifest> findDueModel(DesiredState desired) {
         String digest = state.getState().getKnownGood().getDigest();
         boolean due = !digest.equals(verifiedDigest)
                 || (desired.hasCandidate() && desired.getRolloutId() != verifiedRolloutId);
         return ModelSlots.findManifest(desired, digest)
-                .filter(model -> due && (desired.getFrozen() || model.equals(desired.getKnownGood())));
+                .filter(model -> due
+                        && (desired.getFrozen()
+                                || model.equals(desired.getKnownGood())
+                                || state.isHeld(desired.getKnownGood().getDigest())));
     }
 
     boolean isVerified() {

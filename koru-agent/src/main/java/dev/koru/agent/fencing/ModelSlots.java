@@ -138,6 +138,11 @@ final class ModelSlots {
                 .filter(slot -> !isForbidden(state, slot.getDigest(), slot.getRolloutId()))
                 .sorted(Comparator.comparing(slot ->
                         streamOrders(state).anyMatch(order -> order.getDigest().equals(slot.getDigest()))));
+        return selectReplacement(state, slots);
+    }
+
+    /** Returns the first of {@code slots} that the robot may enter without a grant. */
+    static Optional<ModelSlot> selectReplacement(AgentStateOrBuilder state, Stream<ModelSlot> slots) {
         // Another cohort's known-good model can be newer than anything that this cohort allows, if it has any model.
         return slots.filter(slot -> !slot.getUnlisted())
                 .filter(slot -> !slot.hasCohortId()
@@ -270,7 +275,7 @@ final class ModelSlots {
                 .filter(order -> RevertOrders.coversCohort(order, state.getCohortId()));
     }
 
-    private static void replaceKnownGood(AgentState.Builder state, Optional<ModelSlot> replacement) {
+    static void replaceKnownGood(AgentState.Builder state, Optional<ModelSlot> replacement) {
         String digest = replacement.map(ModelSlot::getDigest).orElse("");
         replacement.ifPresentOrElse(state::setKnownGood, state::clearKnownGood);
         retainFallbacks(state, slot -> !slot.getDigest().equals(digest));

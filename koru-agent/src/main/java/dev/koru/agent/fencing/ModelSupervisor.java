@@ -8,12 +8,14 @@ import dev.koru.agent.control.ModelAssignment;
 import dev.koru.agent.storage.Activation;
 import dev.koru.agent.storage.AgentState;
 import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.Grant;
 import dev.koru.protocol.wire.GrantRefusal;
 import dev.koru.protocol.wire.GrantRequest;
+import dev.koru.protocol.wire.Hold;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.Summary;
@@ -53,6 +55,9 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
         /** {@code signal} has a model and one flag, and its origin and age if it is from an earlier run. */
         void onSignal(Summary.Builder signal);
+
+        /** The cluster must be told {@code holds}, even if it has been before: a restore may have lost them. */
+        void onHolds(List<Hold> holds);
     }
 
     private final EventLoop eventLoop;
@@ -66,6 +71,8 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     private final DeadlineTimer reconcileTimer;
     private final DeadlineTimer reloadTimer;
     private final ActivationPlanner planner;
+    private final HoldKeeper holds;
+    private List<Hold> uploadedHolds = List.of();
     private @Nullable Lease lease;
 
     /** The last lease under which a failure of the known-good model stopped the robot. */
@@ -84,6 +91,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         retryPolicy = new RetryPolicy(eventLoop, state);
         grantRequester = new GrantRequester(eventLoop, random, listener::onGrantRequest, this::reconcile);
         planner = new ActivationPlanner(eventLoop, state, retryPolicy, ports, this::reconcile);
+        holds = new HoldKeeper(state, random);
         monitor = new ControlMonitor(eventLoop, ports.controlProcess(), config.revertTimeout());
         publisher = new StatusPublisher(state, monitor, ports.storage(), listener::onStatus);
         reconcileTimer = new DeadlineTimer(eventLoop, this::reconcile);
@@ -119,7 +127,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         monitor.stop();
         reconcileTimer.cancel();
         reloadTimer.cancel();
-        ports.storage().saveState(state.getState(), onDurable);
+        saveState(onDurable);
     }
 
     public void recordUndeliveredSignals(List<Summary> signals) {
@@ -150,9 +158,34 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     }
 
     public void onDirectiveUpdate(DirectiveUpdate update) {
-        planner.acceptUpdate(update);
-
+        if (planner.acceptUpdate(update)) {
+            uploadHolds(true);
+        }
         reconcile();
+    }
+
+    /**
+     * Keeps the robot off a model until a directive releases the hold. An empty digest names the running model, or the one that the
+     * robot is already held off. An id of 0 draws a new one. A repeated request changes nothing.
+     *
+     * @throws IllegalArgumentException if {@code request} exceeds {@link dev.koru.protocol.HoldLimits}
+     */
+    public HoldResult placeHold(Hold request) {
+        HoldResult result = holds.placeHold(request, monitor.getRunningDigest());
+        reconcile();
+        return result;
+    }
+
+    /** Runs {@code onDurable} once the current state is durable. */
+    public void saveState(Runnable onDurable) {
+        ports.storage().saveState(state.getState(), onDurable);
+    }
+
+    /** Passes a report that counts for {@code modelId} to the local guards. */
+    public void evaluateGuards(HealthReport report, long modelId, long endMillis) {
+        if (!stopped && holds.addReport(report, modelId, endMillis)) {
+            reconcile();
+        }
     }
 
     public void onGrant(Grant grant) {
@@ -258,6 +291,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
             stoppedLease = lease;
             ports.controlProcess().stopSafely("the known-good model failed");
             planner.onKnownGoodFailed();
+            holds.addFailure(digest, eventLoop.getTimeMillis());
         }
         reconcile();
     }
@@ -306,11 +340,15 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         Activation target = planner.findTarget();
         boolean targetRunning = lease != null && lease.isUsed();
         boolean settled = target == null || (targetRunning && target.getCandidate());
+        Optional<Hold> hold = holds.findCurrentHold();
         publisher.publishStatus(
                 planner.getStagedDigest(),
                 planner.findDownload(),
                 planner.isKnownGoodOutdated(),
-                planner.findProblem(target, targetRunning)
+                hold.map(Hold::getHoldId).orElse(0L),
+                hold.filter(current -> target == null)
+                        .map(holds::createDiagnosis)
+                        .or(() -> planner.findProblem(target, targetRunning))
                         .orElse(settled ? Diagnosis.NORMAL : grantRequester.getDiagnosis()));
     }
 
@@ -355,6 +393,15 @@ public final class ModelSupervisor implements ControlProcess.Listener {
             reconcileTimer.setDeadline(retryPolicy.getRetryTimeMillis(target));
         }
         refreshStatus();
+        uploadHolds(false);
+    }
+
+    private void uploadHolds(boolean repeat) {
+        List<Hold> effective = holds.listEffectiveHolds();
+        if (!effective.equals(uploadedHolds) || (repeat && !effective.isEmpty())) {
+            uploadedHolds = effective;
+            listener.onHolds(effective);
+        }
     }
 
     /**
@@ -413,6 +460,10 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
     private void failActivation(Activation activation) {
         retryPolicy.recordFailure(activation);
+        // An exhausted candidate never returns, so it needs no hold.
+        if (!retryPolicy.isExhausted(activation)) {
+            holds.addFailure(activation.getDigest(), eventLoop.getTimeMillis());
+        }
         endLease();
     }
 

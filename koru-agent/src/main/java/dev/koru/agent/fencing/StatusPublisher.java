@@ -32,7 +32,11 @@ final class StatusPublisher {
 
     /** {@code progress} applies unless the robot's disk, slots or control process have a problem. */
     void publishStatus(
-            String stagedDigest, Optional<DownloadStatus> download, boolean knownGoodOutdated, Diagnosis progress) {
+            String stagedDigest,
+            Optional<DownloadStatus> download,
+            boolean knownGoodOutdated,
+            long holdId,
+            Diagnosis progress) {
         Optional<Diagnosis> storageProblem = storage.findFailure()
                 .map(cause -> new Diagnosis(RobotStatus.Condition.CONDITION_STORAGE_FAILED, cause));
         Diagnosis diagnosis = state.getKnownGoodDigest() == null || knownGoodOutdated
@@ -43,7 +47,7 @@ final class StatusPublisher {
                                         : ControlProcess.NO_MODEL_REASON)
                                 + formatCause(storageProblem.orElse(progress)))
                 : findProblem(storageProblem).orElse(progress);
-        RobotStatus.Builder next = RobotStatus.newBuilder();
+        RobotStatus.Builder next = RobotStatus.newBuilder().setHoldId(holdId);
         download.ifPresent(next::setDownload);
         status = diagnosis.applyTo(next.setConfirmedStamp(
                         monitor.hasCompletedReverts() ? state.getState().getHighestStamp() : status.getConfirmedStamp())

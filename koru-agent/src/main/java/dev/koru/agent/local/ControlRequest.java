@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = ControlRequest.Report.class, name = "report"),
     @JsonSubTypes.Type(value = ControlRequest.GapId.class, name = "gap_id"),
     @JsonSubTypes.Type(value = ControlRequest.Gap.class, name = "gap"),
+    @JsonSubTypes.Type(value = ControlRequest.PlaceHold.class, name = "hold"),
     @JsonSubTypes.Type(value = ControlRequest.GetStatus.class, name = "get_status")
 })
 public sealed interface ControlRequest {
@@ -51,7 +52,7 @@ public sealed interface ControlRequest {
             return request;
         } catch (InvalidTypeIdException e) {
             throw new IllegalArgumentException(
-                    "expected an object whose type is attach, detach, loaded, safe_point, running, failed, identify, report, gap_id, gap or get_status",
+                    "expected an object whose type is attach, detach, loaded, safe_point, running, failed, identify, report, gap_id, gap, hold or get_status",
                     e);
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException(MappingErrors.describe(e), e);
@@ -206,6 +207,13 @@ public sealed interface ControlRequest {
     record Gap(int reportCount) implements ControlRequest {
         public Gap {
             Validation.requireRange("report_count", reportCount, 1, SpoolBlock.MAX_GAP_REPORT_COUNT);
+        }
+    }
+
+    /** Holds the robot off its running model, and asks for one {@link ControlResponse.Held}. */
+    record PlaceHold(String reason) implements ControlRequest {
+        public PlaceHold {
+            Validation.require(reason != null && !reason.isBlank(), "reason must not be empty");
         }
     }
 

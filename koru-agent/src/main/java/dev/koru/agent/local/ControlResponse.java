@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = ControlResponse.Identified.class, name = "identified"),
     @JsonSubTypes.Type(value = ControlResponse.Saved.class, name = "saved"),
     @JsonSubTypes.Type(value = ControlResponse.Status.class, name = "status"),
+    @JsonSubTypes.Type(value = ControlResponse.Held.class, name = "held"),
     @JsonSubTypes.Type(value = ControlResponse.Refusal.class, name = "error")
 })
 public sealed interface ControlResponse {
@@ -48,6 +49,22 @@ public sealed interface ControlResponse {
             String knownGoodModelId,
             @Nullable String knownGoodModel,
             long unacknowledgedReportCount)
+            implements ControlResponse {}
+
+    /**
+     * The robot has a hold.
+     *
+     * @param reverted false if the robot has no usable fallback, and so keeps the held model
+     * @param saved false if the disk has not fsynced the hold in time
+     */
+    record Held(
+            String holdId,
+            boolean reverted,
+            boolean saved,
+            String heldModelId,
+            @Nullable String heldModel,
+            String fallbackModelId,
+            @Nullable String fallbackModel)
             implements ControlResponse {}
 
     /** The request was invalid and changed nothing. */

@@ -57,13 +57,23 @@ public final class ControlSocket implements Closeable {
 
     /** Asks the agent that listens at {@code path} for its status. */
     public static ControlResponse.Status requestStatus(Path path) throws IOException {
+        return sendRequest(path, new ControlRequest.GetStatus(), ControlResponse.Status.class);
+    }
+
+    /** Returns the answer of the agent that listens at {@code path}, or throws {@link IllegalArgumentException} if it refuses. */
+    public static <T extends ControlResponse> T sendRequest(Path path, ControlRequest request, Class<T> responseType)
+            throws IOException {
         try (SocketChannel channel = SocketFiles.connectSocket(path)) {
             SocketClient connection = new SocketClient(channel);
             CompletableFuture.delayedExecutor(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                     .execute(connection::close);
-            connection.writeLine(new ControlRequest.GetStatus());
-            return Json.MAPPER.readValue(
-                    connection.readLine().orElseThrow(EOFException::new), ControlResponse.Status.class);
+            connection.writeLine(request);
+            ControlResponse response =
+                    Json.MAPPER.readValue(connection.readLine().orElseThrow(EOFException::new), ControlResponse.class);
+            if (response instanceof ControlResponse.Refusal refusal) {
+                throw new IllegalArgumentException(refusal.message());
+            }
+            return responseType.cast(response);
         } catch (AsynchronousCloseException e) {
             throw new IOException(
                     "the agent at " + path + " did not answer in " + STATUS_TIMEOUT_SECONDS + " s; it is frozen or has "

@@ -2,6 +2,7 @@ package dev.koru.agent.local;
 
 import dev.koru.agent.Agent;
 import dev.koru.agent.report.ReportContext;
+import dev.koru.api.Validation;
 import dev.koru.api.json.Json;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.RobotStatus;
@@ -90,6 +91,9 @@ public final class RequestDispatcher {
             nextGapIds.put(client, gapId);
         } else if (request instanceof ControlRequest.Gap gap) {
             submitGap(client, gap);
+        } else if (request instanceof ControlRequest.PlaceHold hold) {
+            Validation.require(!shuttingDown, "the agent is shutting down");
+            HoldResponder.placeHold(agent, control.eventLoop, client, hold);
         } else if (request instanceof ControlRequest.GetStatus) {
             client.send(createStatus());
         } else {

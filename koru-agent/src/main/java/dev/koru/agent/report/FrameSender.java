@@ -6,6 +6,7 @@ import dev.koru.protocol.report.ActivationLimits;
 import dev.koru.protocol.report.FrameEncoder;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Acknowledgement;
+import dev.koru.protocol.wire.Hold;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.Summary;
@@ -78,6 +79,7 @@ public final class FrameSender {
     private final TokenBucket summaryLimiter;
     private final BlockPacer pacer;
     private final DeadlineTimer flushTimer;
+    private final HoldQueue holds = new HoldQueue();
     private final List<QueuedSummary> summaries = new ArrayList<>(2);
     private Consumer<List<Summary>> failureListener = signals -> {};
     private int sentSummaryCount;
@@ -139,6 +141,7 @@ public final class FrameSender {
                 .removeIf(queued ->
                         !queued.isSignal() && queued.getAgeMillis(nowMillis) > RobotLimits.SUMMARY_EXPIRY_MILLIS);
         spool.restartSending();
+        holds.restartSending();
         // Only an outage delays the backlog, or an unstable connection would postpone it repeatedly.
         if (lastContactMillis < nowMillis - RobotLimits.LATE_AGE_MILLIS) {
             spool.delayBacklog(nowMillis, random);
@@ -197,6 +200,11 @@ public final class FrameSender {
             statusSequence++;
             statusSent = false;
         }
+    }
+
+    /** Adds the holds of {@code component} to the next frame, and to the first ones of each later connection. */
+    public void setHolds(String component, List<Hold> newHolds) {
+        holds.setHolds(component, newHolds);
     }
 
     public void setInstallation(RobotStatus newInstallation) {
@@ -290,6 +298,7 @@ public final class FrameSender {
                 statusSent = true;
                 frame.setStatus(status.toBuilder().mergeFrom(installation).setSequence(statusSequence));
             }
+            holds.moveHoldsTo(frame);
             lastNonce = Math.max(lastNonce + 1, (nowMillis - startMillis) << NONCE_COUNTER_BITS);
             output.accept(encoder.finishFrame(frame.setLeaseNonce(lastNonce), nowMillis));
         }

@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.agent.FakeCluster;
+import dev.koru.agent.command.KoruAgent;
 import dev.koru.agent.local.ControlSocket;
 import dev.koru.runtime.Port;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.UnixDomainSocketAddress;
@@ -79,6 +82,27 @@ class AgentDaemonTest {
             assertThat(exchangeLines(second, "{\"type\":\"running\"}")).contains("not attached");
         }
         assertThat(directory.getModelDirectory().resolve(MODEL_A.getDigest())).hasContent("a");
+    }
+
+    @Test
+    void revertCommandWithoutAFallbackFails() throws IOException {
+        assertThat(runRevertCommand(" ")).isEqualTo("error: reason must not be empty\n");
+        assertThat(runRevertCommand("x".repeat(201))).contains("is 201, expected 0 to 200");
+        assertThat(runRevertCommand("drops boxes")).contains("still runs", "no usable fallback");
+        try (SocketChannel channel = connect()) {
+            assertThat(exchangeLines(channel, "{\"type\":\"hold\",\"reason\":\"again\"}"))
+                    .contains("\"reverted\":false,\"saved\":true");
+        }
+    }
+
+    private String runRevertCommand(String reason) {
+        StringWriter errors = new StringWriter();
+        String root = directory.getConfigFile().getParent().toString();
+        assertThat(KoruAgent.createCommandLine()
+                        .setErr(new PrintWriter(errors))
+                        .execute("revert", "--directory", root, "--reason", reason))
+                .isEqualTo(1);
+        return errors.toString();
     }
 
     @Test
