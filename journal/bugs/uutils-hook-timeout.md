@@ -20,13 +20,15 @@ The agent's other uses of coreutils, checked with uutils 0.0.17:
 and activated the rolled-back model. Each run of a hook now has a random `KORU_HOOK_RUN_ID`, and both kills include the processes that have it. Matching the session would miss `setsid`,
 and Bash cannot become a subreaper. A detached program that clears its environment still escapes.
 
-**Open: failed hooks.** A hook that exits with an error leaves its programs running, and one of them activated the rolled-back model too. Killing them was rejected: a hook that fails may have
-restarted the old model's program, and the idempotent `activate` that follows need not start it again. The expected failure is `HookRunnerTest.programOfAFailedHookIsKilled`.
+**Failed hooks.** A hook that exited with an error left its programs running, and one of them activated the rolled-back model too. Killing them was first rejected, because a hook that fails may have
+restarted the old model's program. But a timeout already kills that program, and the `activate` that follows may exit with 0 only if its model runs. The supervisor now kills a failed `activate`'s group and run id
+before it reports the failure. A declined switch has changed nothing, and the programs of a failed `safe_stop` may still stop the robot, so those stay.
+If the supervisor is itself killed during that scan, the group is already stopped, but a detached program can escape.
 
 **Ignored signals.** Under `nohup`, the watchdog's hooks ignored SIGHUP. GNU's `timeout` had hidden that for the others. Neither the JVM nor a shell can restore a signal that was
 ignored at its start. An interactive Bash restores SIGHUP alone, but competes for the terminal, and JNA needs a writable directory for its library. Hooks now start through
 `env --default-signal`. Where `env` lacks that option (GNU before 8.31, uutils 0.0.17), they inherit what the agent ignores, which under systemd is nothing.
 
-**Test.** `HookRunnerTest.timeoutKillsEveryProgramOfTheHook` and `cancellationKillsEveryProgramOfTheHook`, `AgentProcessTest.hookInheritsNoIgnoredSignal`, and `HookWatchdogTest`. `.ci/checks/uutils` repeats them with uutils.
+**Test.** `HookRunnerTest.timeoutKillsEveryProgramOfTheHook`, `cancellationKillsEveryProgramOfTheHook` and `failureKillsEveryProgramOfTheHook`, `AgentProcessTest.hookInheritsNoIgnoredSignal`, and `HookWatchdogTest`. `.ci/checks/uutils` repeats them with uutils.
 
 **Cost.** Three Bash processes for each running hook, instead of one `timeout`.

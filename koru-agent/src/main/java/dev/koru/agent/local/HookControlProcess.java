@@ -330,7 +330,7 @@ public final class HookControlProcess extends LocalControlProcess {
         }
         modelAmbiguous |= certainDigest == null ? granted : !digest.equals(certainDigest);
         restartDetector.startDetection();
-        startHook(hookRunner.getHooks().activate(), variables, exitCode -> {
+        startActivateHook(variables, exitCode -> {
             if (granted && exitCode == DECLINED_EXIT_CODE) {
                 declineGrant(grantDeadlineMillis);
             } else if (granted
@@ -388,7 +388,7 @@ public final class HookControlProcess extends LocalControlProcess {
                 : failure.grantDeadlineMillis();
         variables.put(DEADLINE_VARIABLE, Long.toString(deadlineMillis));
         long stopCount = safeStop.getStartCount();
-        startHook(hookRunner.getHooks().activate(), variables, exitCode -> {
+        startActivateHook(variables, exitCode -> {
             lateFailure = null;
             if (exitCode != 0 || safeStop.getStartCount() != stopCount) {
                 forgetRunningModel();
@@ -453,13 +453,18 @@ public final class HookControlProcess extends LocalControlProcess {
         List<String> command = hookRunner.getHooks().preload();
         Runnable preload = command.isEmpty()
                 ? () -> finishPreload(digest, 0)
-                : () -> startHook(command, hookRunner.createModelVariables(digest), preloadTimeout, exitCode -> {
-                    // The files can have changed during the hook, which is no failure of the model.
-                    pendingCheck = checks.checkFallback(
-                            digest,
-                            (intact, contentRead) ->
-                                    finishCheck(digest, intact, () -> finishPreload(digest, exitCode)));
-                });
+                : () -> startHook(
+                        command,
+                        hookRunner.createModelVariables(digest),
+                        preloadTimeout,
+                        HookRunner.FailurePolicy.KEEP_PROGRAMS,
+                        exitCode -> {
+                            // The files can have changed during the hook, which is no failure of the model.
+                            pendingCheck = checks.checkFallback(
+                                    digest,
+                                    (intact, contentRead) ->
+                                            finishCheck(digest, intact, () -> finishPreload(digest, exitCode)));
+                        });
         Consumer<Boolean> onChecked = intact -> {
             preloadVerified = intact;
             finishCheck(digest, intact, preload);
@@ -503,12 +508,18 @@ public final class HookControlProcess extends LocalControlProcess {
         }
     }
 
-    private void startHook(List<String> command, Map<String, String> variables, IntConsumer onExit) {
-        startHook(command, variables, hookRunner.getHooks().resolveTimeout(), onExit);
+    private void startActivateHook(Map<String, String> variables, IntConsumer onExit) {
+        Hooks hooks = hookRunner.getHooks();
+        startHook(hooks.activate(), variables, hooks.resolveTimeout(), HookRunner.FailurePolicy.KILL_PROGRAMS, onExit);
     }
 
-    private void startHook(List<String> command, Map<String, String> variables, Duration timeout, IntConsumer onExit) {
-        execution = hookRunner.startHook(command, variables, timeout, exitCode -> {
+    private void startHook(
+            List<String> command,
+            Map<String, String> variables,
+            Duration timeout,
+            HookRunner.FailurePolicy failurePolicy,
+            IntConsumer onExit) {
+        execution = hookRunner.startHook(command, variables, timeout, failurePolicy, exitCode -> {
             execution = null;
             restartDetector.stopDetection(exitCode != DECLINED_EXIT_CODE && exitCode < MIN_ABNORMAL_EXIT_CODE);
             // The result of a hook is void if the watchdog has acted meanwhile.

@@ -34,6 +34,13 @@ public final class HookRunner {
     private static final List<String> NOTIFICATION_VARIABLES =
             List.of("NOTIFY_SOCKET", "WATCHDOG_USEC", "WATCHDOG_PID");
 
+    /** What happens to the programs that a hook leaves running when it exits with a code other than 0 or 75. */
+    enum FailurePolicy {
+        /** For {@code activate}, whose programs could complete its switch after a later hook has reverted it. */
+        KILL_PROGRAMS,
+        KEEP_PROGRAMS
+    }
+
     private final EventLoop eventLoop;
     private final Hooks hooks;
     private final Path workingDirectory;
@@ -52,13 +59,15 @@ public final class HookRunner {
     }
 
     /** Starts a hook, and passes its exit code to {@code onExit} in a later task, unless it is cancelled. */
-    Execution startHook(List<String> command, Map<String, String> variables, IntConsumer onExit) {
-        return startHook(command, variables, hooks.resolveTimeout(), onExit);
-    }
-
-    Execution startHook(List<String> command, Map<String, String> variables, Duration timeout, IntConsumer onExit) {
+    Execution startHook(
+            List<String> command,
+            Map<String, String> variables,
+            Duration timeout,
+            FailurePolicy failurePolicy,
+            IntConsumer onExit) {
         List<String> arguments = new ArrayList<>();
         arguments.add(Long.toString(timeout.toSeconds()));
+        arguments.add(failurePolicy.name());
         arguments.addAll(command);
         Execution execution = new Execution(command.get(0), onExit);
         try {

@@ -61,12 +61,17 @@ final class SafeStopHook {
         }
         running = true;
         startCount++;
-        hookRunner.startHook(command, Map.of("KORU_REASON", reason), exitCode -> {
-            running = false;
-            if (exitCode != 0 && reason != null) {
-                retryTimer.setDelay(RETRY_DELAY_MILLIS);
-            }
-            onExit.accept(exitCode == 0);
-        });
+        hookRunner.startHook(
+                command,
+                Map.of("KORU_REASON", reason),
+                hookRunner.getHooks().resolveTimeout(),
+                HookRunner.FailurePolicy.KEEP_PROGRAMS,
+                exitCode -> {
+                    running = false;
+                    if (exitCode != 0 && reason != null) {
+                        retryTimer.setDelay(RETRY_DELAY_MILLIS);
+                    }
+                    onExit.accept(exitCode == 0);
+                });
     }
 }

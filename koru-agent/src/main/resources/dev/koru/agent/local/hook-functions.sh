@@ -20,15 +20,10 @@ read_run_id() {
   return 1
 }
 
-# As in ProcessTrees: kills process $1, its descendants, the process groups that they lead and the processes that share
-# their KORU_HOOK_RUN_ID, unless $1 has exited. They are stopped first, so that none forks or is reparented unseen.
-kill_tree() {
-  kill -STOP "$1" || return
-  local -A members=(["$1"]=1) run_ids=()
+# Extends "members" by their descendants, the process groups that they lead and the processes since "start_time" that
+# share one of their "run_ids", and kills them all. They are stopped first, so that none forks or is reparented unseen.
+kill_members() {
   local directory process_id run_id found_member=1
-  local -a fields
-  read_stat_fields "$1"
-  local start_time=${fields[19]}
   while ((found_member)); do
     found_member=0
     for directory in /proc/[0-9]*; do
@@ -44,16 +39,38 @@ kill_tree() {
     done
   done
   kill -KILL "${!members[@]}"
+}
+
+# As in ProcessTrees: kills process $1 and everything that it has started, unless $1 has exited.
+kill_tree() {
+  kill -STOP "$1" || return
+  local -A members=(["$1"]=1) run_ids=()
+  local -a fields
+  read_stat_fields "$1"
+  local start_time=${fields[19]}
+  kill_members
 } 2>/dev/null
 
-# Runs a command in its own process group, and prints its exit code.
+# Kills what an exited hook has left running. Arguments: PROCESS_GROUP_ID RUN_ID
+kill_remaining_programs() {
+  kill -STOP -- "-$1"
+  local -A members=(["$1"]=1) run_ids=(["KORU_HOOK_RUN_ID=$2"]=1)
+  local -a fields
+  read_stat_fields "$BASHPID"
+  local start_time=${fields[19]}
+  kill_members
+} 2>/dev/null
+
+# Runs a command in its own process group, and prints its exit code, that group's id and its run id.
 wait_for_hook() {
+  local run_id
+  read -r run_id </proc/sys/kernel/random/uuid
   set -m
   (
     # A hook and its programs must not inherit ignored signals. Bash cannot restore those that the agent was started
     # with, as under nohup. The second shell is there because "env" takes a path with "=" for an assignment.
     trap - TERM INT HUP
-    read -r KORU_HOOK_RUN_ID </proc/sys/kernel/random/uuid && export KORU_HOOK_RUN_ID
+    export KORU_HOOK_RUN_ID=$run_id
     if env --default-signal true 2>/dev/null; then
       set -- env --default-signal bash -c 'exec -- "$@"' hook "$@"
     fi
@@ -61,15 +78,22 @@ wait_for_hook() {
   ) </dev/null >/dev/null &
   set +m
   wait "$!" 2>/dev/null
-  echo "$?"
+  echo "$? $! $run_id"
 }
 
-# Arguments: TIMEOUT_SECONDS COMMAND... Returns the command's exit code, or 137 after killing its process tree at the timeout.
+# Arguments: TIMEOUT_SECONDS FAILURE_POLICY COMMAND... The policy is one of HookRunner.FailurePolicy.
+# Returns the command's exit code, or 137 after killing its process tree at the timeout.
 run_hook() (
-  exec 3< <(wait_for_hook "${@:2}")
-  read -r -t "$1" -u 3 exit_code && exit "$exit_code"
-  kill_tree "$!"
-  exit 137
+  exec 3< <(wait_for_hook "${@:3}")
+  if ! read -r -t "$1" -u 3 exit_code group_id run_id; then
+    kill_tree "$!"
+    exit 137
+  fi
+  # With 75, a hook declines a switch and has changed nothing.
+  if [[ $2 == KILL_PROGRAMS ]] && ((exit_code != 0 && exit_code != 75)); then
+    kill_remaining_programs "$group_id" "$run_id"
+  fi
+  exit "$exit_code"
 )
 
 # A service manager or a terminal signals a whole process group, and a timeout or a revert must outlive the agent.

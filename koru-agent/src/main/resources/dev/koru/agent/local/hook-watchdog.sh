@@ -32,7 +32,7 @@ wait_for_agent_failure() {
 # A service manager can signal every process, including the hook. That is no failure of the model.
 activate_model() {
   for _ in 1 2 3; do
-    run_hook "$timeout_seconds" "${activate[@]}"
+    run_hook "$timeout_seconds" KILL_PROGRAMS "${activate[@]}"
     case $? in
       0) return 0 ;;
       129 | 130 | 143) ;;
@@ -73,6 +73,7 @@ if [[ -n $KORU_MODEL_DIGEST ]] && { is_model_unchanged || is_model_intact; } && 
   exit
 fi
 for delay_seconds in 2 2 0; do
-  KORU_REASON="the agent failed and the revert did not succeed" run_hook "$timeout_seconds" "${safe_stop[@]}" && exit
+  KORU_REASON="the agent failed and the revert did not succeed" \
+    run_hook "$timeout_seconds" KEEP_PROGRAMS "${safe_stop[@]}" && exit
   sleep "$delay_seconds"
 done

@@ -1,8 +1,8 @@
 package dev.koru.agent.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
+import dev.koru.agent.local.HookRunner.FailurePolicy;
 import dev.koru.testkit.Simulation;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,9 +16,9 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
 class HookRunnerTest {
@@ -32,6 +32,8 @@ class HookRunnerTest {
             "set -m; %s & kill -STOP $$",
             "setsid -f %s; sleep 600",
             "(set -m; %s &); sleep 600");
+
+    private static final String EXIT_AFTER_START = " until test -e program; do sleep 0.01; done; exit ";
 
     @Test
     void hookCannotNotifyTheServiceManager() throws IOException {
@@ -54,6 +56,7 @@ class HookRunnerTest {
                         List.of("sh", "-c", "timeout -s KILL 60 sh -c 'touch started; sleep 60' & wait"),
                         Map.of(),
                         Duration.ofMinutes(1),
+                        FailurePolicy.KILL_PROGRAMS,
                         exitCode -> {});
         try {
             while (!Files.exists(directory.resolve("started"))) {
@@ -102,27 +105,44 @@ class HookRunnerTest {
         }
     }
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(strings = {"%s &", "(%s &);", "env -i %s &", "setsid %s &", "setsid -f %s;", "(set -m; %s &);"})
     @Timeout(60)
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void programOfAFailedHookIsKilled(@TempDir Path directory) throws Exception {
-        waitForExit(startHookWithProgram("%s & exit 1", directory, Duration.ofMinutes(1)));
+    void failureKillsEveryProgramOfTheHook(String programStart, @TempDir Path directory) throws Exception {
+        waitForExit(startHookWithProgram(programStart + EXIT_AFTER_START + 1, directory, Duration.ofMinutes(1)));
 
-        boolean hasExited = hasProgramExitedWithin(directory, Duration.ofSeconds(1));
-        ProcessHandle.of(readProgramId(directory)).ifPresent(ProcessHandle::destroyForcibly);
+        assertThat(hasProgramExitedWithin(directory, KILL_TIMEOUT)).isTrue();
+    }
 
-        assertAll(() -> assertThat(hasExited).isTrue());
+    @ParameterizedTest
+    @CsvSource({"KILL_PROGRAMS, 75", "KEEP_PROGRAMS, 1"})
+    @Timeout(60)
+    void programOutlivesADeclinedSwitchAndAnotherHooksFailure(
+            FailurePolicy failurePolicy, int exitCode, @TempDir Path directory) throws Exception {
+        waitForExit(startHookWithProgram(
+                "%s &" + EXIT_AFTER_START + exitCode, directory, Duration.ofMinutes(1), failurePolicy));
+        try {
+            assertThat(hasProgramExitedWithin(directory, Duration.ofSeconds(1))).isFalse();
+        } finally {
+            ProcessHandle.of(readProgramId(directory)).ifPresent(ProcessHandle::destroyForcibly);
+        }
+    }
+
+    private static HookRunner.Execution startHookWithProgram(String script, Path directory, Duration timeout)
+            throws Exception {
+        return startHookWithProgram(script, directory, timeout, FailurePolicy.KILL_PROGRAMS);
     }
 
     /** Replaces {@code %s} in {@code script} with a program, and returns once that has written its process id. */
-    private static HookRunner.Execution startHookWithProgram(String script, Path directory, Duration timeout)
-            throws Exception {
+    private static HookRunner.Execution startHookWithProgram(
+            String script, Path directory, Duration timeout, FailurePolicy failurePolicy) throws Exception {
         Files.deleteIfExists(directory.resolve("program"));
         HookRunner.Execution hook = createRunner(directory)
                 .startHook(
                         List.of("bash", "-c", script.formatted("sh -c 'echo $$ > id; mv id program; exec sleep 90'")),
                         Map.of(),
                         timeout,
+                        failurePolicy,
                         exitCode -> {});
         while (!Files.exists(directory.resolve("program"))) {
             Thread.sleep(10);
