@@ -213,6 +213,11 @@ public final class Agent {
         return link.findGateway();
     }
 
+    /** Returns the stable id of the robot's cohort, once a directive has named it. */
+    public Optional<Integer> findStableCohortId() {
+        return Optional.of(supervisor.getState()).filter(state -> state.hasSiteId()).map(state -> state.getCohortId());
+    }
+
     public long getUnacknowledgedReportCount() {
         return spool.getReportCount();
     }
@@ -226,10 +231,9 @@ public final class Agent {
 
     private void applyDirective() {
         attributor.applyDesiredState(supervisor.getDesiredState());
-        collector.setCohort(supervisor.getState().getCohortId());
         if (supervisor.getState().hasSiteId()) {
             collector.setSite(new SpoolBlock.Site(
-                    supervisor.getState().getSiteId(), supervisor.getState().getSiteName()));
+                    supervisor.getState().getSiteId(), supervisor.getState().getSiteName(), supervisor.getState().getCohortId() + 1));
         }
     }
 

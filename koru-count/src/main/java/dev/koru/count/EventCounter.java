@@ -268,7 +268,7 @@ public final class EventCounter {
 
     /** Adds to a cohort's {@link MetricSums}. The attempts of a failure metric are its {@code denominator}. */
     public void addSums(int cohortId, int metricId, double numerator, double denominator) {
-        if (cohortId < sumOffsetsByCohortId.length && sumOffsetsByCohortId[cohortId] >= 0) {
+        if (hasCohort(cohortId)) {
             counts.getSums(sumOffsetsByCohortId[cohortId])
                     .addSums(metricId, numerator, denominator, counts.getTimeMillis());
         }
@@ -315,6 +315,10 @@ public final class EventCounter {
     @Nullable
     TrackedRobot findRobot(int robotId) {
         return robotId >= 0 && robotId < robotsById.length ? robotsById[robotId] : null;
+    }
+
+    boolean hasCohort(int cohortId) {
+        return cohortId >= 0 && cohortId < sumOffsetsByCohortId.length && sumOffsetsByCohortId[cohortId] >= 0;
     }
 
     Optional<TrackedCohort> findCohort(int cohortId) {

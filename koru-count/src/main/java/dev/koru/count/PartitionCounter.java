@@ -302,6 +302,15 @@ public final class PartitionCounter {
         return events.createUpdate(sinceVersion, true);
     }
 
+    public boolean hasCohort(int cohortId) {
+        return events.hasCohort(cohortId);
+    }
+
+    public boolean isInCohort(int robotId, int cohortId) {
+        TrackedRobot robot = events.findRobot(robotId);
+        return robot != null && robot.cohort.id == cohortId;
+    }
+
     public ActivationTracker getActivations() {
         return activations;
     }

@@ -15,10 +15,11 @@ import dev.koru.protocol.wire.RobotCounters;
 import dev.koru.protocol.wire.Summary;
 import java.util.List;
 import java.util.Set;
+import dev.koru.protocol.report.FrameDecoder;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the changed counters of one session to the {@link CounterLink}. Runs on its shard's event loop, except where noted. */
-final class CounterForwarder {
+final class CounterForwarder implements FrameDecoder.CohortResolver {
     private final RobotSession session;
     private final Shard shard;
     private final long bootId;
@@ -37,6 +38,15 @@ final class CounterForwarder {
         this.session = session;
         this.shard = shard;
         this.bootId = bootId;
+    }
+
+    @Override
+    public int resolveCohort(int cohortNumber, int stableSiteId, long ageMillis) {
+        return isSupported()
+                ? shard.getView()
+                        .getCohortIds()
+                        .resolveCohort(session.getPlacement(), cohortNumber, stableSiteId, ageMillis)
+                : 0;
     }
 
     /** Returns {@code frame} as the partitions can read it. */
@@ -121,7 +131,7 @@ final class CounterForwarder {
         RobotCounters.Builder counters = RobotCounters.newBuilder()
                 .setRobotId(session.getPlacement().robotId())
                 .setBootId(bootId)
-                .setCohortId(session.getPlacement().cohortId())
+                .setCohortId(summary.hasCohortNumber() ? summary.getCohortNumber() - 1 : session.getPlacement().cohortId())
                 .setModelId(summary.getModelId());
         ActivationCounts.Builder counts = counters.getCountsBuilder()
                 .setFirstReportSequence(summary.getActivationCounts().getFirstReportSequence());

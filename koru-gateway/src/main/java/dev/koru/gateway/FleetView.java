@@ -37,6 +37,7 @@ final class FleetView {
 
     private final ClusterView clusterView;
     private final RobotIds robotIds;
+    private final CohortIds cohortIds;
     private final int[] robotCountsBySiteId;
     private final Set<String> revokedNames;
     private final Set<Long> settledOrderIds;
@@ -49,9 +50,11 @@ final class FleetView {
         this.clusterView = clusterView;
         if (previous != null && clusterView.fleet().equals(previous.clusterView.fleet())) {
             robotIds = previous.robotIds;
+            cohortIds = previous.cohortIds;
             robotCountsBySiteId = previous.robotCountsBySiteId;
         } else {
             robotIds = new RobotIds(clusterView.fleet().getRobotNamesList());
+            cohortIds = new CohortIds(clusterView.fleet());
             robotCountsBySiteId = countSiteRobots(clusterView.fleet());
         }
         revokedNames = Set.copyOf(clusterView.revocations().getRobotNamesList());
@@ -116,6 +119,10 @@ final class FleetView {
         RetiredRobots retired = clusterView.retiredRobots();
         int index = Collections.binarySearch(retired.getRobotIdsList(), robotId);
         return index < 0 ? OptionalInt.empty() : OptionalInt.of(retired.getLastCohortIds(index));
+    }
+
+    CohortIds getCohortIds() {
+        return cohortIds;
     }
 
     int getPartitionId(int siteId) {

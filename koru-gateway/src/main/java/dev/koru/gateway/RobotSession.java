@@ -155,7 +155,7 @@ final class RobotSession {
 
     /** Throws {@link IllegalArgumentException} if {@code received} is invalid. */
     void acceptFrame(ReportFrame received, long nowMillis) {
-        ReportFrame frame = decoder.decodeFrame(received, nowMillis);
+        ReportFrame frame = decoder.decodeFrame(received, nowMillis, getCounters());
         List<BlockTotals> blockTotals = FrameValidator.validateFrame(frame);
         if (isAbandoned()) {
             // The frame waited in the socket, so its ages are too low. The robot resends it.

@@ -43,8 +43,9 @@ public final class ActivationCounter {
     private long reportCount;
     private long workingMillis;
     private long modelId;
-    private long candidateRolloutId;
+    private Attribution attribution = Attribution.getDefaultInstance();
     private int siteId;
+    private int cohortNumber;
     private long lastEndMillis;
     private long acknowledgedReportCount;
 
@@ -109,8 +110,9 @@ public final class ActivationCounter {
         if (reportCount == 0) {
             firstReportSequence = summary.getFirstReportSequence();
             modelId = summary.getModelId();
-            candidateRolloutId = summary.getAttribution().getCandidateRolloutId();
+            attribution = summary.getAttribution();
             siteId = summary.getSiteId();
+            cohortNumber = summary.getCohortNumber();
         }
         reportCount += summary.getReportCount();
         workingMillis += summary.getWorkingMillis();
@@ -135,7 +137,8 @@ public final class ActivationCounter {
                     Summary.newBuilder()
                             .setSiteId(siteId)
                             .setModelId(modelId)
-                            .setAttribution(Attribution.newBuilder().setCandidateRolloutId(candidateRolloutId))
+                            .setCohortNumber(cohortNumber)
+                            .setAttribution(attribution)
                             .setActivationCounts(createCounts()),
                     lastEndMillis);
         }
@@ -150,7 +153,7 @@ public final class ActivationCounter {
     private boolean continuesActivation(Summary.Builder summary) {
         return summary.getFirstReportSequence() == firstReportSequence + reportCount
                 && summary.getModelId() == modelId
-                && summary.getAttribution().getCandidateRolloutId() == candidateRolloutId
+                && summary.getAttribution().equals(attribution)
                 && summary.getSiteId() == siteId
                 && countersById.values().stream().noneMatch(MetricCounter::isFull);
     }

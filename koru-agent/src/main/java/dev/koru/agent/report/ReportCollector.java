@@ -18,7 +18,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /**
- * Folds reports into summaries and blocks. A summary closes when it covers the summary period, when the model or the site
+ * Folds reports into summaries and blocks. A summary closes when it covers the summary period, when the model or the cohort
  * changes, and at once when a metric has its first event for 10 s, or for its debounce time down to 1 s: a rare event is evidence that should not wait, while
  * a storm adds few summaries in 10 s. Confined to the agent's event loop.
  */
@@ -51,7 +51,6 @@ public final class ReportCollector {
     private MetricSummaryWriter metricWriter;
     private SpoolBlock.Site site = SpoolBlock.Site.UNKNOWN;
     private ReportSource source = ReportSource.ofModel(0);
-    private int cohortId;
     private long lastReportMillis;
     private boolean summaryOpen;
     private boolean nextReportUrgent;
@@ -160,7 +159,7 @@ public final class ReportCollector {
         // The site selects the partition that deduplicates a repeated signal.
         boolean keepsSite = signal.hasOrigin() && signal.getSiteId() != SpoolBlock.Site.UNKNOWN.id();
         sender.addSummary(
-                keepsSite ? signal : signal.setSiteId(site.id()), eventLoop.getTimeMillis() - signal.getAgeMillis());
+                keepsSite ? signal : signal.setSiteId(site.id()).setCohortNumber(site.cohortNumber()), eventLoop.getTimeMillis() - signal.getAgeMillis());
         sender.flush();
     }
 
@@ -175,22 +174,16 @@ public final class ReportCollector {
         setSource(runningSource);
     }
 
+    /** Begins a new activation if the robot has moved. */
     public void setSite(SpoolBlock.Site newSite) {
         if (site.equals(SpoolBlock.Site.UNKNOWN)) {
             sender.assignFirstSite(newSite);
         } else if (!newSite.equals(site)) {
+            queueSummary();
+            activationCounter.endActivation();
             closeSummary();
         }
         site = newSite;
-    }
-
-    /** Begins a new activation if the robot has moved. */
-    public void setCohort(int newCohortId) {
-        if (newCohortId != cohortId) {
-            queueSummary();
-            activationCounter.endActivation();
-            cohortId = newCohortId;
-        }
     }
 
     public ActivationCounter getActivationCounter() {
@@ -247,7 +240,7 @@ public final class ReportCollector {
         if (!source.attribution().equals(Attribution.getDefaultInstance())) {
             finished.setAttribution(source.attribution());
         }
-        activationCounter.addSummary(finished.setSiteId(site.id()).setModelId(source.modelId()), endMillis);
+        activationCounter.addSummary(finished.setSiteId(site.id()).setCohortNumber(site.cohortNumber()).setModelId(source.modelId()), endMillis);
     }
 
     /** Returns {@code report} without the merged readings. An event stays with its report, by which the cluster deduplicates it. */

@@ -50,14 +50,15 @@ public record SpoolBlock(
     }
 
     /**
-     * The site at which reports were made.
+     * The site and the cohort in which reports were made.
      *
      * @param id selects the partition that deduplicates them
      * @param name labels them if a restore has reassigned {@code id}; empty in data of the first release
+     * @param cohortNumber as in {@link ReportBlock}
      */
-    public record Site(int id, ByteString name) {
+    public record Site(int id, ByteString name, int cohortNumber) {
         /** The site of reports that precede the robot's first directive. */
-        public static final Site UNKNOWN = new Site(-1, ByteString.EMPTY);
+        public static final Site UNKNOWN = new Site(-1, ByteString.EMPTY, 0);
     }
 
     public static final int MAX_ENCODED_BYTES = 4096;
@@ -74,7 +75,7 @@ public record SpoolBlock(
                 block.getBootId(),
                 block.getFirstSequence(),
                 block.getReportCount(),
-                new Site(block.getSiteId(), block.getSiteName()),
+                new Site(block.getSiteId(), block.getSiteName(), block.getCohortNumber()),
                 block.getModelId(),
                 record.getEndEpochMillis(),
                 record.getDurationMillis(),
@@ -101,6 +102,7 @@ public record SpoolBlock(
                 .setReportCount(reportCount)
                 .setSiteId(site.id())
                 .setSiteName(site.name())
+                .setCohortNumber(site.cohortNumber())
                 .setModelId(modelId)
                 .setAgeMillis(Math.max(0, nowMillis - endMillis))
                 .setReports(reports)

@@ -69,7 +69,7 @@ class FrameSenderTest {
     @Test
     void onlyAnOutageDelaysTheBacklogAgain() {
         ReportCollector collector = new ReportCollector(eventLoop, simulation.getRandom(), 1, spool, sender);
-        collector.setSite(new SpoolBlock.Site(0, ByteString.EMPTY));
+        collector.setSite(new SpoolBlock.Site(0, ByteString.EMPTY, 0));
         collector.addBacklog(Collections.nCopies(10_000, new HealthReport(1000, true, 0, 0, 0, 0, 0)));
         sender.onConnected();
         simulation.runFor(Duration.ofSeconds(17));

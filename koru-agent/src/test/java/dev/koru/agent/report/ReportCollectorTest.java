@@ -56,7 +56,7 @@ class ReportCollectorTest {
 
     @BeforeEach
     void connect() {
-        collector.setSite(new SpoolBlock.Site(0, ByteString.EMPTY));
+        collector.setSite(new SpoolBlock.Site(0, ByteString.EMPTY, 0));
         decoder = new FrameDecoder(eventLoop.getTimeMillis());
         sender.onConnected();
     }

@@ -31,10 +31,13 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
     private int namesIndex;
     private boolean hasEvents;
 
-    /** The cohort that the robot has left since the latest summary, which then counts only as critical events. */
-    private int formerCohortId = RobotState.NO_COHORT;
+    /** The cohort that the reports name, if any. */
+    private int namedCohortId = RobotState.NO_COHORT;
 
-    private long formerEndMillis;
+    /** The cohort of the latest summary, if the configuration has the robot in another one. It then counts only as critical events. */
+    private int otherCohortId = RobotState.NO_COHORT;
+
+    private long otherEndMillis;
 
     /** {@code nameLists} are those of one batch. */
     EvidenceRecorder(PartitionState state, List<MetricNames> nameLists) {
@@ -46,18 +49,19 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
     }
 
     /** Names the source of the summaries and metrics that follow. */
-    void selectSource(int newSlot, int newRobotId, long newModelId, Attribution newAttribution, int newNamesIndex) {
+    void selectSource(int newSlot, int newRobotId, long newModelId, Attribution newAttribution, int newNamesIndex, int cohortNumber) {
+        namedCohortId = cohortNumber - 1;
         slot = newSlot;
         robotId = newRobotId;
         modelId = newModelId;
         attribution = newAttribution;
         namesIndex = newNamesIndex;
-        formerCohortId = RobotState.NO_COHORT;
+        otherCohortId = RobotState.NO_COHORT;
         hasEvents = false;
     }
 
-    boolean hasLeftCohort() {
-        return formerCohortId != RobotState.NO_COHORT;
+    boolean hasOtherCohort() {
+        return otherCohortId != RobotState.NO_COHORT;
     }
 
     /** See {@link ActivationTracker#addCounts}. */
@@ -87,8 +91,12 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
 
     /** Finds the cohort of a summary that ended at {@code endMillis}, and selects it for the calls that follow. */
     void selectCohortAt(long endMillis) {
+        otherEndMillis = endMillis;
+        if (namedCohortId != RobotState.NO_COHORT) {
+            otherCohortId = counter.isInCohort(robotId, namedCohortId) ? RobotState.NO_COHORT : namedCohortId;
+            return;
+        }
         RobotState robot = state.robots.getRobot(slot);
-        formerEndMillis = endMillis;
         if (robot.departures.isEmpty()) {
             return;
         }
@@ -97,7 +105,7 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
             // A robot stays in its cohort until it learns of its move.
             departure = departure.or(() -> Optional.of(robot.departures.get(robot.departures.size() - 1)));
         }
-        formerCohortId = departure.map(CohortDeparture::getCohortId).orElse(RobotState.NO_COHORT);
+        otherCohortId = departure.map(CohortDeparture::getCohortId).orElse(RobotState.NO_COHORT);
     }
 
     /** See {@link PartitionCounter#addSummary}. */
@@ -111,7 +119,7 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
             int pickFailureCount,
             int pickAttemptCount,
             int flags) {
-        if (formerCohortId == RobotState.NO_COHORT
+        if (otherCohortId == RobotState.NO_COHORT
                 && !counter.addSummary(
                         robotId,
                         modelId,
@@ -126,6 +134,9 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
                         flags | (attribution.getAmbiguous() ? PartitionCounter.AMBIGUOUS : 0))) {
             // The robot has left the partition, and its gateway has not learned of that.
             selectCohortAt(endMillis);
+        } else if (otherCohortId != RobotState.NO_COHORT && namedCohortId != RobotState.NO_COHORT) {
+            // The robot is not silent while only one of it and the partition knows of a move.
+            counter.addSummary(robotId, modelId, endMillis, intervalMillis, workingMillis, 0, 0, 0, 0, 0, flags | PartitionCounter.AMBIGUOUS);
         }
         state.tally.addWork(workingMillis);
         recordEvents(BuiltInMetrics.TAKEOVER, takeoverCount);
@@ -146,7 +157,7 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
 
     @Override
     public void onCounter(int nameIndex, int count) {
-        if (formerCohortId == RobotState.NO_COHORT) {
+        if (otherCohortId == RobotState.NO_COHORT) {
             counter.addCounter(handlesByNames[namesIndex][nameIndex], count);
         }
         if (isIncident(nameIndex)) {
@@ -156,7 +167,7 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
 
     @Override
     public void onValues(int nameIndex, int count, double maximum, double sample) {
-        if (formerCohortId == RobotState.NO_COHORT) {
+        if (otherCohortId == RobotState.NO_COHORT) {
             counter.addValues(handlesByNames[namesIndex][nameIndex], count, maximum, sample);
         }
     }
@@ -167,13 +178,13 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
         }
         hasEvents = true;
         state.recordEvents(slot, modelId, metricId, count);
-        if (formerCohortId != RobotState.NO_COHORT) {
+        if (otherCohortId != RobotState.NO_COHORT) {
             long countedModelId = attribution.getAmbiguous() ? PartitionCounter.NO_MODEL_ID : modelId;
-            counter.addStaleEvents(formerCohortId, metricId, formerEndMillis, countedModelId, count);
+            counter.addStaleEvents(otherCohortId, metricId, otherEndMillis, countedModelId, count);
         }
         if (attribution.getCandidateRolloutId() != 0) {
             counter.addRolloutEvents(
-                    hasLeftCohort() ? formerCohortId : state.robots.getRobot(slot).cohortId,
+                    hasOtherCohort() ? otherCohortId : state.robots.getRobot(slot).cohortId,
                     modelId,
                     attribution,
                     metricId,

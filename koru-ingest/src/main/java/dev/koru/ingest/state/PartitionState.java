@@ -436,6 +436,11 @@ final class PartitionState {
         return timelineClock.findPastEpochMillis(timeMillis);
     }
 
+    /** Returns true if a row names a cohort that a later configuration brings, or that a split has taken. Its robot must send it again. */
+    boolean lacksCohort(int cohortNumber) {
+        return cohortNumber != 0 && !counter.hasCohort(cohortNumber - 1);
+    }
+
     boolean hasSite(int siteId) {
         return siteId >= 0 && siteIds.get(siteId);
     }

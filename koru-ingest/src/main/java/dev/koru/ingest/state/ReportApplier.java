@@ -110,7 +110,7 @@ final class ReportApplier {
     private boolean applyRow(int row, int offset) {
         int slot = slots[row];
         EncodedBlock block = readBlock(row, offset);
-        if (slot == RobotRows.NO_SLOT || !hasValidHeader(block, columns.getInt(row, ReportColumn.SITE_ID))) {
+        if (slot == RobotRows.NO_SLOT || !hasValidHeader(block, columns.getInt(row, ReportColumn.SITE_ID)) || state.lacksCohort(getCohortNumber(row))) {
             return false;
         }
         long timelyMillis = getMaxTimelyAge(row) - block.ageMillis();
@@ -184,6 +184,7 @@ final class ReportApplier {
             }
             state.deferredBlocks.addBlock(deferred.setSlot(slot)
                     .setBootId(bootId)
+                    .setCohortNumber(getCohortNumber(row))
                     .setModelId(batch.getModelIds(columns.getInt(row, ReportColumn.MODEL_INDEX)))
                     .setFirstSequence(block.firstSequence())
                     .setReportCount(block.reportCount())
@@ -211,7 +212,8 @@ final class ReportApplier {
                 state.robots.getRobot(slot).id,
                 batch.getModelIds(columns.getInt(row, ReportColumn.MODEL_INDEX)),
                 attributions[columns.getInt(row, ReportColumn.MODEL_INDEX)],
-                namesIndex);
+                namesIndex,
+                getCohortNumber(row));
         BacklogScorer scorer = new BacklogScorer(recorder, minEndMillis, 0);
         long arrivalMillis = state.clockMillis - getMillisSinceArrival(row);
         if (!block.isGap() && ranges.contains(wholeBlock)) {
@@ -441,6 +443,10 @@ final class ReportApplier {
                 ? batch.getSiteNames(ReportBatchWriter.FIRST_NAMED_SITE_ID - siteId)
                         .toStringUtf8()
                 : state.getSiteName(siteId);
+    }
+
+    private int getCohortNumber(int row) {
+        return row < batch.getCohortNumbersCount() ? batch.getCohortNumbers(row) : 0;
     }
 
     private long getMillisSinceArrival(int row) {

@@ -125,7 +125,7 @@ final class SummaryApplier {
         long bootId = columns.getLong(row, SummaryColumn.BOOT_ID);
         long arrivalMillis = getArrivalMillis(row);
         gatewayFault |= change.getGatewayFault() || state.clockMillis - arrivalMillis > PartitionState.MAX_DELAY_MILLIS;
-        if (slot == RobotRows.NO_SLOT) {
+        if (slot == RobotRows.NO_SLOT || state.lacksCohort(getCohortNumber(row))) {
             return false;
         }
         if ((columns.getInt(row, SummaryColumn.FLAGS) & SummaryBatchWriter.REROUTED_FLAG) != 0) {
@@ -266,9 +266,11 @@ final class SummaryApplier {
                 columns.getInt(row, SummaryColumn.ROBOT_ID),
                 batch.getModelIds(columns.getInt(row, SummaryColumn.MODEL_INDEX)),
                 attributions[columns.getInt(row, SummaryColumn.MODEL_INDEX)],
-                columns.getInt(row, SummaryColumn.METRIC_NAMES_INDEX));
-        // The first condition keeps the robot's state out of the CPU cache. A flag concerns the robot's present cohort.
-        if (state.toEpochMillis(endMillis) < state.robots.getLastDepartureEpochMillis() && getCounterFlags(row) == 0) {
+                columns.getInt(row, SummaryColumn.METRIC_NAMES_INDEX),
+                getCohortNumber(row));
+        // The time keeps the robot's departures out of the CPU cache. A flag concerns the robot's present cohort.
+        if ((getCohortNumber(row) != 0 || state.toEpochMillis(endMillis) < state.robots.getLastDepartureEpochMillis())
+                && getCounterFlags(row) == 0) {
             recorder.selectCohortAt(endMillis);
         }
         if (counts != null) {
@@ -294,7 +296,7 @@ final class SummaryApplier {
         long bootId = columns.getLong(row, SummaryColumn.BOOT_ID);
         int reportCount = columns.getInt(row, SummaryColumn.REPORT_COUNT);
         long nextSequence = rowCounts.getFirstReportSequence() + rowCounts.getReportCount();
-        boolean isCurrent = robotRows.isCurrentBoot(slots[row], bootId) && !recorder.hasLeftCohort();
+        boolean isCurrent = robotRows.isCurrentBoot(slots[row], bootId) && !recorder.hasOtherCohort();
         long firstSequence = isCurrent
                 ? activations.findFirstNewReport(robotId, bootId, rowCounts).orElse(0)
                 : 0;
@@ -372,6 +374,10 @@ final class SummaryApplier {
                 columns.getInt(row, SummaryColumn.METRICS_BYTES),
                 rows.countNames(row, SummaryColumn.METRIC_NAMES_INDEX),
                 recorder);
+    }
+
+    private int getCohortNumber(int row) {
+        return row < batch.getCohortNumbersCount() ? batch.getCohortNumbers(row) : 0;
     }
 
     private int getCounterFlags(int row) {

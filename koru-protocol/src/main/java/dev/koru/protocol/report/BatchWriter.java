@@ -7,11 +7,12 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import dev.koru.protocol.wire.ComponentModel;
 import java.util.Map;
 
 /** Builds the body of one batch, row by row. Not thread-safe. */
 public abstract class BatchWriter {
-    private record AttributedModel(long modelId, long rolloutId, boolean ambiguous, long candidateModelId) {}
+    private record AttributedModel(long modelId, long rolloutId, boolean ambiguous, long candidateModelId, List<ComponentModel> componentModels) {}
 
     private final Map<AttributedModel, Integer> modelIndexes = new LinkedHashMap<>();
     private final Map<Integer, Attribution> attributions = new LinkedHashMap<>();
@@ -34,7 +35,8 @@ public abstract class BatchWriter {
                         modelId,
                         attribution.getCandidateRolloutId(),
                         attribution.getAmbiguous(),
-                        attribution.getCandidateModelId()),
+                        attribution.getCandidateModelId(),
+                        attribution.getComponentModelsList()),
                 this::addModel);
     }
 
@@ -72,13 +74,14 @@ public abstract class BatchWriter {
     }
 
     private int addModel(AttributedModel model) {
-        if (model.rolloutId() != 0 || model.ambiguous()) {
+        if (model.rolloutId() != 0 || model.ambiguous() || !model.componentModels().isEmpty()) {
             attributions.put(
                     modelIndexes.size(),
                     Attribution.newBuilder()
                             .setCandidateRolloutId(model.rolloutId())
                             .setAmbiguous(model.ambiguous())
                             .setCandidateModelId(model.candidateModelId())
+                            .addAllComponentModels(model.componentModels())
                             .build());
         }
         return modelIndexes.size();

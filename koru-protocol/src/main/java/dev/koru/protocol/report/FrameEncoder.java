@@ -7,12 +7,13 @@ import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.Summary;
 
 /**
- * The agent's side of one active connection: omits metric and site names that the gateway already has, and stamps each frame with
+ * The agent's side of one active connection: omits the names and cohorts that the gateway already has, and stamps each frame with
  * the gateway's session clock. {@link FrameDecoder} is the inverse. Not thread-safe.
  */
 public final class FrameEncoder {
     private ByteString sentNames = ByteString.EMPTY;
     private ByteString sentSiteName = ByteString.EMPTY;
+    private int sentCohortNumber;
     private long sessionStartMillis;
 
     public FrameEncoder(long nowMillis) {
@@ -26,10 +27,13 @@ public final class FrameEncoder {
     /** Returns {@code frame}, which must be the next one that is sent on the connection. */
     public ReportFrame.Builder finishFrame(ReportFrame.Builder frame, long nowMillis) {
         for (int index = 0; index < frame.getSummariesCount(); index++) {
-            Summary summary = frame.getSummaries(index);
-            if (!summary.getMetricNames().isEmpty() && !recordNames(summary.getMetricNames())) {
-                frame.setSummaries(index, summary.toBuilder().clearMetricNames());
+            Summary.Builder summary = frame.getSummaries(index).toBuilder();
+            if (recordCohort(summary.getCohortNumber())) {
+                summary.setCohortNumber(sentCohortNumber);
+            } else {
+                summary.clearCohortNumber();
             }
+            frame.setSummaries(index, recordNames(summary.getMetricNames()) ? summary : summary.clearMetricNames());
         }
         for (int index = 0; index < frame.getBlocksCount(); index++) {
             ReportBlock.Builder block = frame.getBlocks(index).toBuilder().setScorable(true);
@@ -39,9 +43,21 @@ public final class FrameEncoder {
                 sentSiteName = block.getSiteName();
                 block.setSiteName(sentSiteName);
             }
+            if (recordCohort(block.getCohortNumber())) {
+                block.setCohortNumber(sentCohortNumber);
+            } else {
+                block.clearCohortNumber();
+            }
             frame.setBlocks(index, recordNames(block.getMetricNames()) ? block : block.clearMetricNames());
         }
         return frame.setSessionMillis(nowMillis - sessionStartMillis);
+    }
+
+    /** Returns true if {@code cohortNumber} must be sent. */
+    private boolean recordCohort(int cohortNumber) {
+        boolean changed = cohortNumber != sentCohortNumber;
+        sentCohortNumber = cohortNumber;
+        return changed;
     }
 
     /** Returns true if {@code names} must be sent. Data without readings is valid under any names. */

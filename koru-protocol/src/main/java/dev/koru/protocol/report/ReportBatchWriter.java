@@ -19,6 +19,7 @@ public final class ReportBatchWriter extends BatchWriter {
 
     private static final int ROW_BYTES = 24;
 
+    private final ReportBatch.Builder batch = ReportBatch.newBuilder();
     private final ColumnWriter<ReportColumn> columns = new ColumnWriter<>(ReportColumn.class);
     private final Map<ByteString, Integer> namedSiteIds = new LinkedHashMap<>();
 
@@ -35,6 +36,12 @@ public final class ReportBatchWriter extends BatchWriter {
     }
 
     public void addBlock(int robotId, long currentBootId, int waitMillis, ReportBlock block, BlockTotals totals) {
+        if (block.getCohortNumber() != 0) {
+            while (batch.getCohortNumbersCount() < columns.getRowCount()) {
+                batch.addCohortNumbers(0);
+            }
+            batch.addCohortNumbers(block.getCohortNumber());
+        }
         columns.addRow()
                 .set(ReportColumn.ROBOT_ID, robotId)
                 .set(ReportColumn.EARLIER_BOOT, block.getBootId() == currentBootId ? 0 : 1)
@@ -65,8 +72,7 @@ public final class ReportBatchWriter extends BatchWriter {
 
     @Override
     public ByteString finishBatch() {
-        ReportBatch.Builder batch = ReportBatch.newBuilder()
-                .setColumns(columns.packColumns())
+        batch.setColumns(columns.packColumns())
                 .addAllModelIds(getModelIds())
                 .putAllAttributions(getAttributions())
                 .addAllMetricNames(getMetricNames())

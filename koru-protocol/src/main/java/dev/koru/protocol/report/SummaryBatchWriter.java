@@ -87,6 +87,12 @@ public final class SummaryBatchWriter extends BatchWriter {
     }
 
     private void addRow(int robotId, long bootId, int waitMillis, Summary summary, int flags) {
+        if (summary.getCohortNumber() != 0) {
+            while (batch.getCohortNumbersCount() < columns.getRowCount()) {
+                batch.addCohortNumbers(0);
+            }
+            batch.addCohortNumbers(summary.getCohortNumber());
+        }
         columns.addRow()
                 .set(SummaryColumn.ROBOT_ID, robotId)
                 .set(SummaryColumn.BOOT_ID, bootId)

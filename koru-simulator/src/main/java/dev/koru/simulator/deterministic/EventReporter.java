@@ -21,6 +21,11 @@ final class EventReporter {
     private final VirtualModel candidate;
     private final Map<String, Long> eventCounts = new HashMap<>();
     private final Map<String, Long> candidateEventCounts = new HashMap<>();
+    private final Map<Integer, Map<String, Long>> eventCountsByCohort = new HashMap<>();
+
+    /** The events that wait for a cohort: those of the current report, or all before the robot's first directive. */
+    private final Map<String, Long> unassignedEventCounts = new HashMap<>();
+
     private long reportCount;
     private long gapReportCount;
     private boolean ranCandidate;
@@ -66,7 +71,8 @@ final class EventReporter {
                 gapReportCount,
                 robot.getRobot().getHistory().getReports().getUnsyncedCount(),
                 Map.copyOf(eventCounts),
-                Map.copyOf(candidateEventCounts));
+                Map.copyOf(candidateEventCounts),
+                Map.copyOf(eventCountsByCohort));
     }
 
     private void reportPeriodically() {
@@ -92,6 +98,13 @@ final class EventReporter {
                                         drawEvent(SAFETY_STOP),
                                         drawEvent(COLLISION),
                                         drawEvent(SLIP)));
+        robot.getRobot().findStableCohortId().ifPresent(this::assignEvents);
+    }
+
+    private void assignEvents(int stableCohortId) {
+        Map<String, Long> cohortCounts = eventCountsByCohort.computeIfAbsent(stableCohortId, id -> new HashMap<>());
+        unassignedEventCounts.forEach((metric, count) -> cohortCounts.merge(metric, count, Long::sum));
+        unassignedEventCounts.clear();
     }
 
     private int drawEvent(String metric) {
@@ -99,6 +112,7 @@ final class EventReporter {
             return 0;
         }
         eventCounts.merge(metric, 1L, Long::sum);
+        unassignedEventCounts.merge(metric, 1L, Long::sum);
         candidateEventCounts.merge(metric, ranCandidate ? 1L : 0L, Long::sum);
         return 1;
     }

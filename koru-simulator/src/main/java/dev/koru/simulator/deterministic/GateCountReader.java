@@ -3,8 +3,10 @@ package dev.koru.simulator.deterministic;
 import dev.koru.count.FleetCounts;
 import dev.koru.count.ModelCounts;
 import dev.koru.protocol.ModelDigests;
-import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import dev.koru.count.CohortCounts;
 import java.util.stream.IntStream;
 
 /** Sums a controller's counts over the cohorts of a {@link VirtualFleet}. */
@@ -16,19 +18,31 @@ final class GateCountReader {
 
     /** Returns the events on {@code candidate}, the installed model and no model, however late they arrived. */
     static long countEvents(FleetCounts counts, VirtualModel candidate, int metricId) {
-        return Math.round(sumModels(
-                counts, candidate, model -> (double) (model.getRawCount(metricId) + model.getStaleCount(metricId))));
+        return Arrays.stream(countEventsByCohort(counts, candidate, metricId)).sum();
+    }
+
+    /** Returns the same by cohort id. */
+    static long[] countEventsByCohort(FleetCounts counts, VirtualModel candidate, int metricId) {
+        return IntStream.range(0, MAX_COHORT_COUNT)
+                .mapToLong(id -> streamModels(counts.getCohort(id), candidate)
+                        .mapToLong(model -> model.getRawCount(metricId) + model.getStaleCount(metricId))
+                        .sum())
+                .toArray();
     }
 
     static double sumModels(FleetCounts counts, VirtualModel candidate, ToDoubleFunction<ModelCounts> getter) {
-        List<Long> modelIds = List.of(
-                0L,
-                ModelDigests.toModelId(VirtualModel.INSTALLED.getDigest()),
-                ModelDigests.toModelId(candidate.getDigest()));
         return IntStream.range(0, MAX_COHORT_COUNT)
                 .mapToObj(counts::getCohort)
-                .flatMap(cohort -> modelIds.stream().map(cohort::getModel))
+                .flatMap(cohort -> streamModels(cohort, candidate))
                 .mapToDouble(getter)
                 .sum();
+    }
+
+    private static Stream<ModelCounts> streamModels(CohortCounts cohort, VirtualModel candidate) {
+        return Stream.of(
+                        0L,
+                        ModelDigests.toModelId(VirtualModel.INSTALLED.getDigest()),
+                        ModelDigests.toModelId(candidate.getDigest()))
+                .map(cohort::getModel);
     }
 }

@@ -27,6 +27,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
+import java.util.Arrays;
+import dev.koru.api.fleet.Cohort;
+import dev.koru.protocol.StableIds;
+import dev.koru.protocol.wire.FleetTable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -199,13 +203,22 @@ final class GateCountRun {
 
         failures.addAll(excessCounts.values());
         sampling = false;
+        List<Cohort> cohorts = client.call(api -> api.fleet().listCohorts());
         for (VirtualNode node : cluster.listControllers()) {
             METRIC_IDS.forEach((metric, id) -> {
-                CompletableFuture<Long> count =
-                        node.readCounts(counts -> GateCountReader.countEvents(counts, model, id));
-                simulation.runUntil(count::isDone, SETTLING_TIMEOUT);
-                checker.checkControllerCount(node.getName(), metric, count.join())
+                CompletableFuture<long[]> cohortCounts =
+                        node.readCounts(counts -> GateCountReader.countEventsByCohort(counts, model, id));
+                simulation.runUntil(cohortCounts::isDone, SETTLING_TIMEOUT);
+                checker.checkControllerCount(node.getName(), metric, Arrays.stream(cohortCounts.join()).sum())
                         .ifPresent(failures::add);
+                for (Cohort cohort : cohorts) {
+                    checker.checkCohortCount(
+                                    node.getName() + "'s events in cohort " + cohort.id(),
+                                    computeStableId(cohort),
+                                    metric,
+                                    cohortCounts.join()[cohort.id()])
+                            .ifPresent(failures::add);
+                }
             });
         }
         simulation
@@ -216,6 +229,13 @@ final class GateCountRun {
                     .ifPresent(failures::add);
         }
         return failures;
+    }
+
+    private static int computeStableId(Cohort cohort) {
+        FleetTable.Builder table = FleetTable.newBuilder();
+        table.addSitesBuilder().setName(cohort.site());
+        table.addCohortsBuilder().setHardwareRevision(cohort.hardwareRevision()).setTask(cohort.task());
+        return StableIds.getStableCohortId(StableIds.assignStableIds(table.build(), FleetTable.getDefaultInstance()), 0);
     }
 
     private Map<String, Long> readRobotCounts(String metric) {

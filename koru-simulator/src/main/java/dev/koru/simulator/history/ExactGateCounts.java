@@ -24,6 +24,7 @@ public final class ExactGateCounts {
      * @param unsyncedCount how many of its reports and gaps a crash may have lost
      * @param eventCounts by metric, on all models
      * @param candidateEventCounts by metric
+     * @param eventCountsByCohort {@code eventCounts} by the stable id of the cohort that the robot knew as its own
      */
     public record RobotRecord(
             String name,
@@ -31,7 +32,8 @@ public final class ExactGateCounts {
             long gapReportCount,
             long unsyncedCount,
             Map<String, Long> eventCounts,
-            Map<String, Long> candidateEventCounts) {}
+            Map<String, Long> candidateEventCounts,
+            Map<Integer, Map<String, Long>> eventCountsByCohort) {}
 
     public ExactGateCounts(List<RobotRecord> robots, Map<String, ReportTotals.RobotTotals> totalsByRobot) {
         this.robots = robots;
@@ -91,6 +93,20 @@ public final class ExactGateCounts {
                         .mapToLong(robot -> robot.eventCounts().getOrDefault(metric, 0L))
                         .sum(),
                 robots.stream().mapToLong(this::countLostReports).sum());
+    }
+
+    /** Checks the part of those events that one cohort has. {@code subject} names the controller and the cohort. */
+    public Optional<String> checkCohortCount(String subject, int stableCohortId, String metric, long eventCount) {
+        List<RobotRecord> members = robots.stream()
+                .filter(robot -> robot.eventCountsByCohort().containsKey(stableCohortId))
+                .toList();
+        return checkCount(
+                subject + " of " + metric,
+                eventCount,
+                members.stream()
+                        .mapToLong(robot -> robot.eventCountsByCohort().getOrDefault(stableCohortId, Map.of()).getOrDefault(metric, 0L))
+                        .sum(),
+                members.stream().mapToLong(this::countLostReports).sum());
     }
 
     /** Checks the number of critical events in the gate's alarm. */

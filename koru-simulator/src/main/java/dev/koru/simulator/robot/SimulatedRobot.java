@@ -243,6 +243,11 @@ public final class SimulatedRobot {
         return boot.isPresent() && boot.get().agent().findGateway().isPresent();
     }
 
+    /** Returns the stable id of the cohort that the agent knows as its own. */
+    public Optional<Integer> findStableCohortId() {
+        return boot.flatMap(running -> running.agent().findStableCohortId());
+    }
+
     public long getUnacknowledgedReportCount() {
         return boot.isPresent() ? boot.get().agent().getUnacknowledgedReportCount() : 0;
     }

@@ -1,0 +1,40 @@
+package dev.koru.gateway;
+
+import dev.koru.protocol.StableIds;
+import dev.koru.protocol.wire.FleetTable;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Finds the cohort of a robot's reports, so that no partition has to infer it from the time of a move. Immutable. */
+final class CohortIds {
+    /** Reports up to this age that name no cohort, as those of agents of 9eedafde, belong to their robot's present one. */
+    private static final long MAX_CURRENT_AGE_MILLIS = 2000;
+
+    private final FleetTable fleet;
+    private final int[] stableIds;
+    private final Map<Integer, Integer> idsByStableId = new HashMap<>();
+
+    CohortIds(FleetTable fleet) {
+        this.fleet = fleet;
+        stableIds = new int[fleet.getCohortsCount()];
+        for (int id = 0; id < stableIds.length; id++) {
+            stableIds[id] = StableIds.getStableCohortId(fleet, id);
+            idsByStableId.put(stableIds[id], id);
+        }
+    }
+
+    /**
+     * See {@link dev.koru.protocol.report.FrameDecoder.CohortResolver}. The site selects the partition, so the result is never a
+     * cohort of another one.
+     */
+    int resolveCohort(FleetView.Placement placement, int cohortNumber, int stableSiteId, long ageMillis) {
+        int siteId = StableIds.toSiteId(stableSiteId);
+        if (cohortNumber == 0
+                ? ageMillis <= MAX_CURRENT_AGE_MILLIS
+                : placement.cohortId() < stableIds.length && cohortNumber - 1 == stableIds[placement.cohortId()]) {
+            return siteId == placement.siteId() ? placement.cohortId() + 1 : 0;
+        }
+        Integer id = idsByStableId.get(cohortNumber - 1);
+        return id != null && fleet.getCohorts(id).getSiteId() == siteId ? id + 1 : 0;
+    }
+}
