@@ -215,7 +215,9 @@ public final class Agent {
 
     /** Returns the stable id of the robot's cohort, once a directive has named it. */
     public Optional<Integer> findStableCohortId() {
-        return Optional.of(supervisor.getState()).filter(state -> state.hasSiteId()).map(state -> state.getCohortId());
+        return Optional.of(supervisor.getState())
+                .filter(state -> state.hasSiteId())
+                .map(state -> state.getCohortId());
     }
 
     public long getUnacknowledgedReportCount() {
@@ -233,7 +235,9 @@ public final class Agent {
         attributor.applyDesiredState(supervisor.getDesiredState());
         if (supervisor.getState().hasSiteId()) {
             collector.setSite(new SpoolBlock.Site(
-                    supervisor.getState().getSiteId(), supervisor.getState().getSiteName(), supervisor.getState().getCohortId() + 1));
+                    supervisor.getState().getSiteId(),
+                    supervisor.getState().getSiteName(),
+                    supervisor.getState().getCohortId() + 1));
         }
     }
 

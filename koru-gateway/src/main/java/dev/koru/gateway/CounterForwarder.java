@@ -4,6 +4,7 @@ import dev.koru.count.PartitionCounter;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.StableIds;
 import dev.koru.protocol.report.ActivationLimits;
+import dev.koru.protocol.report.FrameDecoder;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.ActivationCounts;
@@ -15,7 +16,6 @@ import dev.koru.protocol.wire.RobotCounters;
 import dev.koru.protocol.wire.Summary;
 import java.util.List;
 import java.util.Set;
-import dev.koru.protocol.report.FrameDecoder;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the changed counters of one session to the {@link CounterLink}. Runs on its shard's event loop, except where noted. */
@@ -131,7 +131,10 @@ final class CounterForwarder implements FrameDecoder.CohortResolver {
         RobotCounters.Builder counters = RobotCounters.newBuilder()
                 .setRobotId(session.getPlacement().robotId())
                 .setBootId(bootId)
-                .setCohortId(summary.hasCohortNumber() ? summary.getCohortNumber() - 1 : session.getPlacement().cohortId())
+                .setCohortId(
+                        summary.hasCohortNumber()
+                                ? summary.getCohortNumber() - 1
+                                : session.getPlacement().cohortId())
                 .setModelId(summary.getModelId());
         ActivationCounts.Builder counts = counters.getCountsBuilder()
                 .setFirstReportSequence(summary.getActivationCounts().getFirstReportSequence());

@@ -246,7 +246,11 @@ public final class FrameSender {
 
     void assignFirstSite(SpoolBlock.Site site) {
         summaries.replaceAll(queued -> new QueuedSummary(
-                queued.summary().toBuilder().setSiteId(site.id()).setCohortNumber(site.cohortNumber()).build(), queued.endMillis()));
+                queued.summary().toBuilder()
+                        .setSiteId(site.id())
+                        .setCohortNumber(site.cohortNumber())
+                        .build(),
+                queued.endMillis()));
         spool.assignFirstSite(site, this::flush);
     }
 

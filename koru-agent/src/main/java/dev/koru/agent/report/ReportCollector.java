@@ -159,7 +159,8 @@ public final class ReportCollector {
         // The site selects the partition that deduplicates a repeated signal.
         boolean keepsSite = signal.hasOrigin() && signal.getSiteId() != SpoolBlock.Site.UNKNOWN.id();
         sender.addSummary(
-                keepsSite ? signal : signal.setSiteId(site.id()).setCohortNumber(site.cohortNumber()), eventLoop.getTimeMillis() - signal.getAgeMillis());
+                keepsSite ? signal : signal.setSiteId(site.id()).setCohortNumber(site.cohortNumber()),
+                eventLoop.getTimeMillis() - signal.getAgeMillis());
         sender.flush();
     }
 
@@ -240,7 +241,11 @@ public final class ReportCollector {
         if (!source.attribution().equals(Attribution.getDefaultInstance())) {
             finished.setAttribution(source.attribution());
         }
-        activationCounter.addSummary(finished.setSiteId(site.id()).setCohortNumber(site.cohortNumber()).setModelId(source.modelId()), endMillis);
+        activationCounter.addSummary(
+                finished.setSiteId(site.id())
+                        .setCohortNumber(site.cohortNumber())
+                        .setModelId(source.modelId()),
+                endMillis);
     }
 
     /** Returns {@code report} without the merged readings. An event stays with its report, by which the cluster deduplicates it. */

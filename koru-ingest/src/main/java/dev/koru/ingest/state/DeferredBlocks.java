@@ -79,7 +79,8 @@ final class DeferredBlocks {
         }
         EvidenceRecorder recorder =
                 new EvidenceRecorder(state, List.of(MetricNames.parseNames(block.getMetricNames())));
-        recorder.selectSource(robot.slot, robot.id, block.getModelId(), block.getAttribution(), 0, block.getCohortNumber());
+        recorder.selectSource(
+                robot.slot, robot.id, block.getModelId(), block.getAttribution(), 0, block.getCohortNumber());
         EncodedBlock encoded =
                 new EncodedBlock(block.getFirstSequence(), block.getReportCount(), 0, block.getReports());
         List<RangeSet.Range> ranges = robot.markScored(block.getBootId(), range);

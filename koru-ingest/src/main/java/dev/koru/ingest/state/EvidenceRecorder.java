@@ -49,7 +49,13 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
     }
 
     /** Names the source of the summaries and metrics that follow. */
-    void selectSource(int newSlot, int newRobotId, long newModelId, Attribution newAttribution, int newNamesIndex, int cohortNumber) {
+    void selectSource(
+            int newSlot,
+            int newRobotId,
+            long newModelId,
+            Attribution newAttribution,
+            int newNamesIndex,
+            int cohortNumber) {
         namedCohortId = cohortNumber - 1;
         slot = newSlot;
         robotId = newRobotId;
@@ -136,7 +142,18 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
             selectCohortAt(endMillis);
         } else if (otherCohortId != RobotState.NO_COHORT && namedCohortId != RobotState.NO_COHORT) {
             // The robot is not silent while only one of it and the partition knows of a move.
-            counter.addSummary(robotId, modelId, endMillis, intervalMillis, workingMillis, 0, 0, 0, 0, 0, flags | PartitionCounter.AMBIGUOUS);
+            counter.addSummary(
+                    robotId,
+                    modelId,
+                    endMillis,
+                    intervalMillis,
+                    workingMillis,
+                    0,
+                    0,
+                    0,
+                    0,
+                    0,
+                    flags | PartitionCounter.AMBIGUOUS);
         }
         state.tally.addWork(workingMillis);
         recordEvents(BuiltInMetrics.TAKEOVER, takeoverCount);

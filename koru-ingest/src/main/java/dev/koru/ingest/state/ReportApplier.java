@@ -110,7 +110,9 @@ final class ReportApplier {
     private boolean applyRow(int row, int offset) {
         int slot = slots[row];
         EncodedBlock block = readBlock(row, offset);
-        if (slot == RobotRows.NO_SLOT || !hasValidHeader(block, columns.getInt(row, ReportColumn.SITE_ID)) || state.lacksCohort(getCohortNumber(row))) {
+        if (slot == RobotRows.NO_SLOT
+                || !hasValidHeader(block, columns.getInt(row, ReportColumn.SITE_ID))
+                || state.lacksCohort(getCohortNumber(row))) {
             return false;
         }
         long timelyMillis = getMaxTimelyAge(row) - block.ageMillis();

@@ -7,7 +7,10 @@ import dev.koru.count.RobotGauge;
 import dev.koru.ingest.ReportRow;
 import dev.koru.ingest.SummaryRow;
 import dev.koru.ingest.TestFleet;
+import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.report.SummaryBatchWriter;
+import dev.koru.protocol.wire.Batch;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -83,15 +86,27 @@ class ArrivingRobotTest {
             partition.applySummaries(1, frame);
         }
 
-        assertThat(readCandidate(OTHER_COHORT_ID).getRobotCount(RobotGauge.WORKING)).isEqualTo(1);
-        assertThat(readCandidate(OTHER_COHORT_ID).getTotalCount(BuiltInMetrics.SILENCE)).isZero();
+        assertThat(readCandidate(OTHER_COHORT_ID).getRobotCount(RobotGauge.WORKING))
+                .isEqualTo(1);
+        assertThat(readCandidate(OTHER_COHORT_ID).getTotalCount(BuiltInMetrics.SILENCE))
+                .isZero();
     }
 
     private ApplyResult applyEvent(Form form, int cohortId) {
         if (form == Form.SUMMARY) {
-            SummaryRow.Builder frame = TestFleet.createSummaryFrame(ROBOT_ID, 1, 1);
-            frame.getSummariesBuilder(0).setAgeMillis(500).setCohortNumber(cohortId + 1);
-            return partition.applySummaries(1, frame);
+            // The partition refuses the other summaries of a robot that has never been its own.
+            SummaryBatchWriter batch = new SummaryBatchWriter(1);
+            batch.addReroutedSummary(
+                    ROBOT_ID,
+                    TestFleet.BOOT_ID,
+                    0,
+                    TestFleet.createSummaryFrame(ROBOT_ID, 1, 1)
+                            .getSummariesBuilder(0)
+                            .setAgeMillis(500)
+                            .setCohortNumber(cohortId + 1)
+                            .build());
+            return partition.applyEntry(PartitionEntry.newBuilder()
+                    .setSummaryBatch(Batch.newBuilder().setGeneration(1).setBody(batch.finishBatch())));
         }
         ReportRow.Builder frame = TestFleet.createReportFrame(ROBOT_ID, 1, 1);
         frame.getBlockBuilder()

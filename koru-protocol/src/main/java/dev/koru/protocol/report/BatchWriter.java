@@ -3,16 +3,21 @@ package dev.koru.protocol.report;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.koru.protocol.wire.Attribution;
+import dev.koru.protocol.wire.ComponentModel;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
-import dev.koru.protocol.wire.ComponentModel;
 import java.util.Map;
 
 /** Builds the body of one batch, row by row. Not thread-safe. */
 public abstract class BatchWriter {
-    private record AttributedModel(long modelId, long rolloutId, boolean ambiguous, long candidateModelId, List<ComponentModel> componentModels) {}
+    private record AttributedModel(
+            long modelId,
+            long rolloutId,
+            boolean ambiguous,
+            long candidateModelId,
+            List<ComponentModel> componentModels) {}
 
     private final Map<AttributedModel, Integer> modelIndexes = new LinkedHashMap<>();
     private final Map<Integer, Attribution> attributions = new LinkedHashMap<>();
@@ -74,7 +79,9 @@ public abstract class BatchWriter {
     }
 
     private int addModel(AttributedModel model) {
-        if (model.rolloutId() != 0 || model.ambiguous() || !model.componentModels().isEmpty()) {
+        if (model.rolloutId() != 0
+                || model.ambiguous()
+                || !model.componentModels().isEmpty()) {
             attributions.put(
                     modelIndexes.size(),
                     Attribution.newBuilder()

@@ -66,7 +66,8 @@ public final class FrameDecoder {
             ReportBlock block = frame.getBlocks(index);
             siteName = block.hasSiteName() ? block.getSiteName() : siteName;
             cohortNumber = block.hasCohortNumber() ? block.getCohortNumber() : cohortNumber;
-            int resolvedNumber = cohorts.resolveCohort(cohortNumber, block.getSiteId(), block.getAgeMillis() + transitMillis);
+            int resolvedNumber =
+                    cohorts.resolveCohort(cohortNumber, block.getSiteId(), block.getAgeMillis() + transitMillis);
             ReportBlock.Builder builder = block.toBuilder();
             decoded.setBlocks(
                     index,
@@ -78,7 +79,8 @@ public final class FrameDecoder {
         return decoded.build();
     }
 
-    private static Summary.Builder decodeSummary(Summary summary, int cohortNumber, long transitMillis, CohortResolver cohorts) {
+    private static Summary.Builder decodeSummary(
+            Summary summary, int cohortNumber, long transitMillis, CohortResolver cohorts) {
         int ageMillis = (int) Math.min(Integer.MAX_VALUE, summary.getAgeMillis() + transitMillis);
         int resolvedNumber = cohorts.resolveCohort(cohortNumber, summary.getSiteId(), ageMillis);
         Summary.Builder builder = summary.toBuilder().setAgeMillis(ageMillis);

@@ -1,13 +1,13 @@
 package dev.koru.simulator.deterministic;
 
+import dev.koru.count.CohortCounts;
 import dev.koru.count.FleetCounts;
 import dev.koru.count.ModelCounts;
 import dev.koru.protocol.ModelDigests;
-import java.util.function.ToDoubleFunction;
 import java.util.Arrays;
-import java.util.stream.Stream;
-import dev.koru.count.CohortCounts;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Sums a controller's counts over the cohorts of a {@link VirtualFleet}. */
 final class GateCountReader {

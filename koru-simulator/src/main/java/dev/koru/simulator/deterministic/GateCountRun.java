@@ -1,6 +1,7 @@
 package dev.koru.simulator.deterministic;
 
 import dev.koru.api.ApiException;
+import dev.koru.api.fleet.Cohort;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.Selector;
 import dev.koru.api.metric.MetricKind;
@@ -14,11 +15,14 @@ import dev.koru.api.rollout.Evidence;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.StageSpec;
 import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.StableIds;
+import dev.koru.protocol.wire.FleetTable;
 import dev.koru.simulator.history.ExactGateCounts;
 import dev.koru.testkit.Simulation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,10 +31,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
-import java.util.Arrays;
-import dev.koru.api.fleet.Cohort;
-import dev.koru.protocol.StableIds;
-import dev.koru.protocol.wire.FleetTable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -209,7 +209,10 @@ final class GateCountRun {
                 CompletableFuture<long[]> cohortCounts =
                         node.readCounts(counts -> GateCountReader.countEventsByCohort(counts, model, id));
                 simulation.runUntil(cohortCounts::isDone, SETTLING_TIMEOUT);
-                checker.checkControllerCount(node.getName(), metric, Arrays.stream(cohortCounts.join()).sum())
+                checker.checkControllerCount(
+                                node.getName(),
+                                metric,
+                                Arrays.stream(cohortCounts.join()).sum())
                         .ifPresent(failures::add);
                 for (Cohort cohort : cohorts) {
                     checker.checkCohortCount(
@@ -235,7 +238,8 @@ final class GateCountRun {
         FleetTable.Builder table = FleetTable.newBuilder();
         table.addSitesBuilder().setName(cohort.site());
         table.addCohortsBuilder().setHardwareRevision(cohort.hardwareRevision()).setTask(cohort.task());
-        return StableIds.getStableCohortId(StableIds.assignStableIds(table.build(), FleetTable.getDefaultInstance()), 0);
+        return StableIds.getStableCohortId(
+                StableIds.assignStableIds(table.build(), FleetTable.getDefaultInstance()), 0);
     }
 
     private Map<String, Long> readRobotCounts(String metric) {

@@ -104,7 +104,9 @@ public final class ExactGateCounts {
                 subject + " of " + metric,
                 eventCount,
                 members.stream()
-                        .mapToLong(robot -> robot.eventCountsByCohort().getOrDefault(stableCohortId, Map.of()).getOrDefault(metric, 0L))
+                        .mapToLong(robot -> robot.eventCountsByCohort()
+                                .getOrDefault(stableCohortId, Map.of())
+                                .getOrDefault(metric, 0L))
                         .sum(),
                 members.stream().mapToLong(this::countLostReports).sum());
     }
