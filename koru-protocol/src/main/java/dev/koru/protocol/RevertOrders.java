@@ -58,6 +58,7 @@ public final class RevertOrders {
                 .setActor(order.getActor())
                 .setIdempotencyKey(order.getIdempotencyKey())
                 .setGeneration(order.getGeneration() > 1 ? order.getGeneration() : 0)
+                .setComponent(order.getComponent())
                 .build();
         return ModelDigests.toModelId(ModelDigests.computeDigest(request.toByteArray())) | 1;
     }
