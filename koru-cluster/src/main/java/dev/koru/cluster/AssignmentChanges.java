@@ -26,6 +26,7 @@ final class AssignmentChanges {
                 later.addCohortStateIndexes(change.getCohortStateIndexes(index));
             }
         }
+        change.getComponentChangesMap().forEach((component, own) -> later.putComponentAssignments(component, applyChange(getComponent(earlier, component), own)));
         return later.build();
     }
 
@@ -50,7 +51,12 @@ final class AssignmentChanges {
                 change.addCohortIds(cohortId).addCohortStateIndexes(index);
             }
         }
+        later.getComponentAssignmentsMap().forEach((component, own) -> change.putComponentChanges(component, computeChange(getComponent(earlier, component), own)));
         return change.build();
+    }
+
+    private static Assignments getComponent(Assignments assignments, String component) {
+        return assignments.getComponentAssignmentsOrDefault(component, Assignments.getDefaultInstance());
     }
 
     /** The Boyer-Moore majority vote for each earlier state. Without a majority, any result is correct. */

@@ -1,4 +1,5 @@
 package dev.koru.gateway;
+import dev.koru.cluster.ComponentAssignments;
 
 import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.Assignments;
@@ -56,7 +57,7 @@ final class AssignedFiles {
 
     void setAssignments(Assignments assignments) {
         Map<String, ModelManifest> manifests = new LinkedHashMap<>();
-        assignments.getStatesList().stream()
+        ComponentAssignments.streamStates(assignments)
                 .flatMap(AssignedFiles::listModels)
                 .forEach(manifest -> manifests.putIfAbsent(manifest.getDigest(), manifest));
         boolean changed = !manifests.keySet().equals(modelsByDigest.keySet());

@@ -9,23 +9,15 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
-/**
- * A desired state with the unsettled revert orders that cover it. Cohorts share instances, and comparisons are cached, so a
- * rollback evaluates these rules a few times instead of once per connection. Thread-safe.
- */
+/** The desired state of one component, with the unsettled revert orders that cover it. Cohorts share instances. Immutable. */
 final class CohortState {
-    /** How a state differs from an earlier one. */
-    record Change(boolean sameDesiredState, boolean sameOrders, boolean withdrawsTarget) {}
+    static final CohortState EMPTY = new CohortState(DesiredState.getDefaultInstance(), List.of());
 
     private final DesiredState saved;
     private final List<RevertOrder> orders;
     private final List<Long> orderIds;
     private final DesiredState masked;
 
-    /** Identifies this state in the caches of later ones, without keeping it reachable. */
-    private final Object cacheKey = new Object();
-
-    private final Map<Object, Change> changes = new ConcurrentHashMap<>();
 
     CohortState(DesiredState saved, List<RevertOrder> orders) {
         this.saved = saved;
@@ -66,9 +58,7 @@ final class CohortState {
         return orders;
     }
 
-    List<Long> getOrderIds() {
-        return orderIds;
-    }
+    
 
     /** Returns the saved state with the models of the orders removed and revoked. Grants and leases follow it. */
     DesiredState getMasked() {
@@ -80,18 +70,9 @@ final class CohortState {
         return masked.hasCandidate() ? masked.getRolloutId() : 0;
     }
 
-    Change compareWith(CohortState earlier) {
-        Change change = changes.get(earlier.cacheKey);
-        if (change == null) {
-            change = new Change(
-                    saved.equals(earlier.saved), orderIds.equals(earlier.orderIds), withdrawsTarget(earlier));
-            changes.put(earlier.cacheKey, change);
-        }
-        return change;
-    }
 
     /** Returns whether a robot that follows {@code earlier} must now leave its model. */
-    private boolean withdrawsTarget(CohortState earlier) {
+    boolean withdrawsTarget(CohortState earlier) {
         DesiredState before = earlier.masked;
         if (!before.getFormerRevokedModelIdsList().containsAll(masked.getFormerRevokedModelIdsList())
                 || !masked.getRevocationExemptionsList().containsAll(before.getRevocationExemptionsList())) {

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
-/** The state of every cohort under one set of assignments and orders. Immutable. */
+/** The state of every cohort in one component, under one set of assignments and orders. Immutable. */
 final class CohortStates {
     private record Key(int stateIndex, List<RevertOrder> orders) {}
 
@@ -24,9 +24,9 @@ final class CohortStates {
 
     private final Map<Integer, CohortState> namedStates = new HashMap<>();
 
-    CohortStates(FleetTable fleet, Assignments assignments, List<RevertOrder> unsettledOrders) {
+    CohortStates(FleetTable fleet, Assignments assignments, List<RevertOrder> orders) {
         this.assignments = assignments;
-        orders = OrderSelection.removeRepetitions(unsettledOrders);
+        this.orders = orders;
         List<RevertOrder> commonOrders = filterOrders(order -> order.getStableCohortIdsCount() == 0);
         for (int index = 0; index < assignments.getStatesCount(); index++) {
             commonStates.add(createState(new Key(index, commonOrders)));
@@ -45,10 +45,7 @@ final class CohortStates {
         return namedStates.getOrDefault(cohortId, commonStates.get(assignments.getCohortStateIndexes(cohortId)));
     }
 
-    /** Returns the orders without repetitions and commands. */
-    List<RevertOrder> getOrders() {
-        return orders;
-    }
+    
 
     private List<RevertOrder> filterOrders(Predicate<RevertOrder> filter) {
         return orders.stream().filter(filter).toList();
@@ -61,7 +58,6 @@ final class CohortStates {
     }
 
     private CohortState createState(Key key) {
-        DesiredState desired = assignments.getStates(key.stateIndex);
-        return new CohortState(desired, OrderSelection.selectForCohort(key.orders, desired));
+        return new CohortState(assignments.getStates(key.stateIndex), key.orders);
     }
 }

@@ -1,4 +1,10 @@
 package dev.koru.gateway;
+import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.wire.ComponentState;
+import java.util.Map;
+import dev.koru.protocol.wire.Capability;
+import dev.koru.protocol.wire.Acknowledgement;
+import dev.koru.protocol.Components;
 
 import dev.koru.protocol.wire.ClusterAddresses;
 import dev.koru.protocol.wire.DesiredState;
@@ -18,29 +24,31 @@ final class DirectiveTracker {
     private static final int MAX_TRACKED_ORDERS = 256;
 
     private final boolean obeysOrders;
+private final boolean hasComponents;
 
     /** The orders that either side has sent. Every directive repeats their settlement, since a robot can reject a stamp. */
     private final List<Long> orderIds = new ArrayList<>();
 
     private Directive sentDirective = Directive.getDefaultInstance();
-    private CohortState sentState;
+    private CombinedState sentState;
 
     /** The state at the previous check for a withdrawal. The robot can have it from its other connection. */
-    private CohortState previousState;
+    private CombinedState previousState;
 
     private long addressListId;
     private int settledCount;
 
-    DirectiveTracker(Hello hello, CohortState first) {
+    DirectiveTracker(Hello hello, FleetView view, FleetView.Placement robot) {
         obeysOrders = hello.getObeysRevertOrders();
         addressListId = hello.getAddressListId();
-        sentState = first;
-        previousState = first;
+        hasComponents = obeysOrders && hello.getCapabilitiesList().contains(Capability.CAPABILITY_COMPONENTS);
+sentState = view.getCombinedState(robot.cohortId(), hasComponents); previousState = sentState;
     }
 
-    long getCanaryRolloutId() {
-        return sentState.getCanaryRolloutId();
-    }
+    void setLeaseRolloutIds(Acknowledgement.Builder acknowledgement) { sentState.setLeaseRolloutIds(acknowledgement); }
+
+/** Returns the present state of the components that the agent supports. */
+CombinedState getState(FleetView view, FleetView.Placement robot) { return view.getCombinedState(robot.cohortId(), hasComponents); }
 
     void trackOrder(Long orderId) {
         if (!orderIds.contains(orderId)) {
@@ -58,9 +66,17 @@ final class DirectiveTracker {
 
     /** An agent that ignores orders gets the masked state. That keeps its own stamp, so it cannot stop a later rollout. */
     Directive createDirective(FleetView view, FleetView.Placement robot) {
-        CohortState state = view.getState(robot.cohortId());
-        DesiredState desired = obeysOrders ? state.getSaved() : state.getMasked();
-        return view.createDirective(robot.cohortId(), RevocationExemptions.applyToRobot(desired, robot.robotId()));
+        Directive.Builder directive = view.beginDirective(robot.cohortId());
+  for (Map.Entry<String, CohortState> entry : getState(view, robot).getStatesByComponent().entrySet()) {
+    CohortState state = entry.getValue();
+    DesiredState desired = RevocationExemptions.applyToRobot(obeysOrders ? state.getSaved() : state.getMasked(), robot.robotId());
+    if (entry.getKey().equals(Components.MAIN)) {
+      directive.setDesired(desired);
+    } else {
+      directive.addComponents(ComponentState.newBuilder().setComponent(entry.getKey()).setDesired(desired));
+    }
+  }
+  return directive.build();
     }
 
     /**
@@ -68,25 +84,28 @@ final class DirectiveTracker {
      * the orders have changed.
      */
     DirectiveUpdate.@Nullable Builder takeWithdrawal(FleetView view, FleetView.Placement robot) {
-        CohortState.Change change = view.getState(robot.cohortId()).compareWith(previousState);
-        previousState = view.getState(robot.cohortId());
+        CombinedState.Change change = getState(view, robot).compareWith(previousState);
+        previousState = getState(view, robot);
         if (!change.withdrawsTarget() && !compareState(view, robot).withdrawsTarget()) {
             return null;
         }
         if (!obeysOrders || !change.sameDesiredState() || isDirectiveOutdated(view, robot)) {
             return takeUpdate(view, robot);
         }
-        sentState = view.getState(robot.cohortId());
+        sentState = getState(view, robot);
         return addOrders(DirectiveUpdate.newBuilder());
     }
 
     /** Returns the current update, and records it as sent. */
     DirectiveUpdate.Builder takeUpdate(FleetView view, FleetView.Placement robot) {
-        Directive previous = sentDirective;
-        sentState = view.getState(robot.cohortId());
-        sentDirective = view.createDirective(robot.cohortId(), sentState.getSaved());
-        DirectiveUpdate.Builder update = DirectiveUpdate.newBuilder()
-                .setDirective(SentRevocations.omitSent(createDirective(view, robot), previous));
+        Directive directive = createDirective(view, robot);
+  boolean isSameList = directive.getCohortId() == sentDirective.getCohortId() && directive.getStamp().getGeneration() == sentDirective.getStamp().getGeneration();
+  DirectiveUpdate.Builder update = DirectiveUpdate.newBuilder().setDirective(isSameList ? SentRevocations.omitSent(directive, sentState) : directive);
+  sentDirective = directive;
+  sentState = getState(view, robot);
+  if (hasComponents && FeatureLevels.supportsComponents(view.getClusterView().settings())) {
+    update.addCapabilities(Capability.CAPABILITY_COMPONENTS);
+  }
         if (!obeysOrders) {
             return update;
         }
@@ -106,8 +125,8 @@ final class DirectiveTracker {
         return update.addAllRevertOrders(sentState.getOrders());
     }
 
-    private CohortState.Change compareState(FleetView view, FleetView.Placement robot) {
-        return view.getState(robot.cohortId()).compareWith(sentState);
+    private CombinedState.Change compareState(FleetView view, FleetView.Placement robot) {
+        return getState(view, robot).compareWith(sentState);
     }
 
     /** Ignores the stamp. */

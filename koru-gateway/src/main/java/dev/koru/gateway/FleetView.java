@@ -1,4 +1,5 @@
 package dev.koru.gateway;
+import dev.koru.protocol.Components;
 
 import dev.koru.cluster.ClusterView;
 import dev.koru.protocol.StableIds;
@@ -43,7 +44,7 @@ final class FleetView {
     private final Set<Long> settledOrderIds;
     private final List<RevertOrder> orders;
     private final AddressLists addresses;
-    private final CohortStates states;
+    private final CombinedStates states;
     private final Stamp statesStamp;
 
     private FleetView(ClusterView clusterView, List<RevertOrder> knownOrders, @Nullable FleetView previous) {
@@ -72,7 +73,7 @@ final class FleetView {
             states = previous.states;
             statesStamp = previous.statesStamp;
         } else {
-            states = new CohortStates(clusterView.fleet(), clusterView.assignments(), orders);
+            states = new CombinedStates(clusterView.fleet(), clusterView.assignments(), orders);
             statesStamp = clusterView.stamp();
         }
     }
@@ -192,13 +193,27 @@ final class FleetView {
         return Stamps.isOlder(clusterView.stamp(), stamp);
     }
 
+    /** Returns the state of the component "main". */
     CohortState getState(int cohortId) {
-        return states.getState(cohortId);
+        return getState(cohortId, Components.MAIN);
+    }
+
+    CohortState getState(int cohortId, String component) {
+        return states.getState(cohortId, true).getState(component);
+    }
+
+    /** Without {@code allComponents}, the result has only "main". */
+    CombinedState getCombinedState(int cohortId, boolean allComponents) {
+        return states.getState(cohortId, allComponents);
+    }
+
+    boolean hasComponent(String component) {
+        return component.equals(Components.MAIN) || clusterView.assignments().containsComponentAssignments(component);
     }
 
     /** Returns true if {@code signal} is a failure in an attempt that has ended in the cohort, and would count against another one. */
     boolean isFromEndedAttempt(Summary signal, int cohortId) {
-        DesiredState desired = getState(cohortId).getSaved();
+        DesiredState desired = getState(cohortId, signal.getComponent()).getSaved();
         long rolloutId = signal.getRolloutId();
         if (rolloutId == 0 || rolloutId == desired.getRolloutId() || rolloutId == desired.getKnownGoodRolloutId()) {
             return false;
@@ -238,20 +253,20 @@ final class FleetView {
         return robotCounts;
     }
 
-    Directive createDirective(int cohortId, DesiredState desired) {
+    /** The result lacks the desired states. */
+Directive.Builder beginDirective(int cohortId) {
         ClusterSettings settings = clusterView.settings();
         FleetTable.Cohort cohort = clusterView.fleet().getCohorts(cohortId);
         return Directive.newBuilder()
                 .setClusterId(settings.getClusterId())
                 .setStamp(clusterView.stamp())
-                .setDesired(desired)
+                
                 .setStableSiteId(StableIds.getStableSiteId(clusterView.fleet(), cohort.getSiteId()))
                 .setCohortId(cohortId)
                 .setSiteName(clusterView.fleet().getSites(cohort.getSiteId()).getNameBytes())
                 .setStableCohortId(StableIds.getStableCohortId(clusterView.fleet(), cohortId))
                 .setHardwareRevisionBytes(cohort.getHardwareRevisionBytes())
                 .setGrantTtlMillis(settings.getGrantTtlMillis())
-                .setLeaseMillis(settings.getLeaseMillis())
-                .build();
+                .setLeaseMillis(settings.getLeaseMillis());
     }
 }

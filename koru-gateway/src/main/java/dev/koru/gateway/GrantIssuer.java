@@ -1,4 +1,8 @@
 package dev.koru.gateway;
+import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.Components;
+import java.util.List;
+import java.util.TreeMap;
 
 import dev.koru.protocol.wire.ConfirmationResponse;
 import dev.koru.protocol.wire.DesiredState;
@@ -10,7 +14,7 @@ import dev.koru.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** Holds the latest grant request of each session of a shard until a round that began after it is confirmed. */
+/** Holds the latest grant request of each session and component of a shard until a round that began after it is confirmed. */
 final class GrantIssuer {
     private static final int RETRY_DELAY_MILLIS = 1000;
 
@@ -18,7 +22,7 @@ final class GrantIssuer {
 
     private final EventLoop eventLoop;
     private final GatewayServices services;
-    private final Map<RobotSession, WaitingRequest> requests = new LinkedHashMap<>();
+    private final Map<RobotSession, Map<String, WaitingRequest>> requests = new LinkedHashMap<>();
 
     GrantIssuer(EventLoop eventLoop, GatewayServices services) {
         this.eventLoop = eventLoop;
@@ -26,7 +30,9 @@ final class GrantIssuer {
     }
 
     void addRequest(RobotSession session, GrantRequest request) {
-        requests.put(session, new WaitingRequest(request, services.confirmer().takeTicket()));
+        Map<String, WaitingRequest> byComponent = requests.computeIfAbsent(session, absent -> new TreeMap<>());
+byComponent.put(request.getComponent(), new WaitingRequest(request, services.confirmer().takeTicket()));
+HealthReport.checkRange("the number of components with a grant request", byComponent.size(), Components.MAX_COUNT);
         services.confirmer().requestRound();
     }
 
@@ -37,31 +43,33 @@ final class GrantIssuer {
     void answerRequests(ConfirmationResponse confirmation, FleetView view) {
         for (var iterator = requests.entrySet().iterator(); iterator.hasNext(); ) {
             var entry = iterator.next();
-            if (entry.getValue().ticket <= confirmation.getRequestId()
-                    && entry.getKey().isOpen()) {
-                // A grant must not overtake an order.
-                entry.getKey().sendOutdatedDirective();
-                entry.getKey().send(createAnswer(entry.getKey(), entry.getValue().request, view, confirmation));
-                iterator.remove();
-            }
+   RobotSession session = entry.getKey();
+   for (WaitingRequest waiting : List.copyOf(entry.getValue().values())) {
+   if (waiting.ticket <= confirmation.getRequestId() && session.isOpen()) {
+    // A grant must not overtake an order.
+    session.sendOutdatedDirective();
+    session.send(createAnswer(session, waiting.request, view, confirmation));
+    entry.getValue().remove(waiting.request.getComponent());
+   }}
+   if (entry.getValue().isEmpty()) { iterator.remove(); }
         }
     }
 
     void refuseRequests() {
-        requests.forEach((session, waiting) ->
-                session.send(createRefusal(waiting.request, GrantRefusal.Reason.REASON_NO_MAJORITY)));
+        requests.forEach((session, byComponent) -> byComponent.values().forEach(waiting ->
+    session.send(createRefusal(waiting.request, GrantRefusal.Reason.REASON_NO_MAJORITY))));
         requests.clear();
     }
 
     private GatewayMessage createAnswer(
             RobotSession session, GrantRequest request, FleetView view, ConfirmationResponse confirmation) {
-        DesiredState desired = view.getState(session.getPlacement().cohortId()).getMasked();
+        DesiredState desired = session.getState(view, request.getComponent()).getMasked();
         String digest = request.getDigest();
         boolean isCandidate = digest.equals(desired.getCandidate().getDigest());
         if (!isCandidate && !digest.equals(desired.getKnownGood().getDigest())) {
             return createRefusal(request, GrantRefusal.Reason.REASON_NOT_DESIRED);
         }
-        if (desired.getFrozen() && !request.getRunning() && !session.isOutOfService()) {
+        if (desired.getFrozen() && !request.getRunning() && !session.isOutOfService(request.getComponent())) {
             return createRefusal(request, GrantRefusal.Reason.REASON_NOT_DESIRED);
         }
         // After an outage of the partition, its first counts may show the harm that the gate has missed.
@@ -79,7 +87,7 @@ final class GrantIssuer {
         return GatewayMessage.newBuilder()
                 .setGrant(Grant.newBuilder()
                         .setNonce(request.getNonce())
-                        .setDigest(digest)
+                        .setDigest(digest).setComponent(request.getComponent())
                         .setDirective(session.createDirective()))
                 .build();
     }

@@ -1,4 +1,5 @@
 package dev.koru.gateway;
+import java.util.Collection;
 
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.RevertOrder;
@@ -27,19 +28,28 @@ final class OrderSelection {
         Set<List<?>> scopes = new HashSet<>();
         return orders.stream()
                 .filter(order -> scopes.add(List.of(
-                        order.getDigest(), order.getRolloutId(), order.getStableCohortIdsList(), order.getRequest())))
+                        order.getComponent(), order.getDigest(), order.getRolloutId(), order.getStableCohortIdsList(), order.getRequest())))
                 .map(order -> order.toBuilder().clearCommand().build())
                 .toList();
     }
 
-    /** Prefers one order for each model of {@code desired}, and then the newest. All {@code orders} cover the cohort. */
-    static List<RevertOrder> selectForCohort(List<RevertOrder> orders, DesiredState desired) {
-        Set<String> digests = new HashSet<>();
-        Stream<RevertOrder> effectiveOrders = orders.stream()
-                .filter(order -> CohortState.matchesState(order, desired) && digests.add(order.getDigest()));
-        return selectOrders(
-                orders,
-                Stream.concat(effectiveOrders, reverseOrders(orders).stream()).toList());
+    /** Prefers one order for each model of a cohort's {@code states}, and then the newest of each component in turn. */
+ static List<RevertOrder> selectForCohort(Collection<CohortState> states) {
+  List<RevertOrder> orders = new ArrayList<>();
+  List<RevertOrder> ranking = new ArrayList<>();
+  Set<String> digests = new HashSet<>();
+  for (CohortState state : states) {
+    orders.addAll(state.getOrders());
+    state.getOrders().stream().filter(order -> CohortState.matchesState(order, state.getSaved()) && digests.add(order.getDigest())).forEach(ranking::add);
+  }
+  for (int offset = 1; offset <= Math.min(orders.size(), MAX_ORDERS_PER_MESSAGE); offset++) {
+    for (CohortState state : states) {
+      if (offset <= state.getOrders().size()) {
+        ranking.add(state.getOrders().get(state.getOrders().size() - offset));
+      }
+    }
+  }
+  return selectOrders(orders, ranking);
     }
 
     /** Half of a full message is the newest orders. The rest is random, so that repeated messages deliver every order. */

@@ -16,28 +16,31 @@ import java.util.function.Consumer;
 final class PromotionRelay {
     private static final int MAX_REPORTS_PER_REQUEST = 4096;
 
-    private final EventLoop eventLoop;
+    private record Key(int stableCohortId, String component) {
+ Key(PromotionReport report) { this(report.getStableCohortId(), report.getComponent()); }
+}
+
+private final EventLoop eventLoop;
     private final Consumer<ControllerRequest> controllers;
-    private final Map<Integer, PromotionReport> reportsByStableCohortId = new LinkedHashMap<>();
+    private final Map<Key, PromotionReport> reports = new LinkedHashMap<>();
 
     PromotionRelay(EventLoop eventLoop, Consumer<ControllerRequest> controllers) {
         this.eventLoop = eventLoop;
         this.controllers = controllers;
     }
 
-    /** Keeps the report with the highest stamp of each cohort. Thread-safe. */
+    /** Keeps the report with the highest stamp of each cohort and component. Thread-safe. */
     void addReport(PromotionReport report) {
-        eventLoop.execute(() -> reportsByStableCohortId.merge(
-                report.getStableCohortId(),
+        eventLoop.execute(() -> reports.merge(new Key(report),
                 report,
                 (kept, added) -> Stamps.isOlder(kept.getStamp(), added.getStamp()) ? added : kept));
     }
 
     void sendReports() {
-        if (!reportsByStableCohortId.isEmpty()) {
+        if (!reports.isEmpty()) {
             controllers.accept(ControllerRequest.newBuilder()
                     .setPromotionReports(PromotionReports.newBuilder()
-                            .addAllReports(reportsByStableCohortId.values().stream()
+                            .addAllReports(reports.values().stream()
                                     .limit(MAX_REPORTS_PER_REQUEST)
                                     .toList()))
                     .build());
@@ -45,6 +48,6 @@ final class PromotionRelay {
     }
 
     void removeReports(PromotionReports saved) {
-        saved.getReportsList().forEach(report -> reportsByStableCohortId.remove(report.getStableCohortId(), report));
+        saved.getReportsList().forEach(report -> reports.remove(new Key(report), report));
     }
 }

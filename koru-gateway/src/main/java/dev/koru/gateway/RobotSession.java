@@ -1,4 +1,8 @@
 package dev.koru.gateway;
+import java.util.Set;
+import java.util.HashSet;
+import dev.koru.protocol.Components;
+import dev.koru.protocol.wire.RobotStatus;
 
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.StableIds;
@@ -52,7 +56,8 @@ final class RobotSession {
 
     private boolean directiveOutdated;
     private boolean sentDegraded;
-    private boolean outOfService;
+    /** The components for which the robot has reported no known-good model. */
+private Set<String> outOfServiceComponents = Set.of();
     /** The robot's highest stamp, while this gateway is behind it. */
     private @Nullable Stamp awaitedStamp;
 
@@ -70,7 +75,7 @@ final class RobotSession {
         this.placement = placement;
         this.standby = hello.getStandby();
         this.countsActivations = hello.getCapabilitiesList().contains(Capability.CAPABILITY_ACTIVATIONS);
-        this.directives = new DirectiveTracker(hello, shard.getView().getState(placement.cohortId()));
+        this.directives = new DirectiveTracker(hello, shard.getView(), placement);
         this.acknowledgesOnRequest = hello.getAcknowledgeOnRequest();
         this.pauseCutoffMillis = shard.getEventLoop().getTimeMillis();
         this.decoder = new FrameDecoder(pauseCutoffMillis);
@@ -101,10 +106,11 @@ final class RobotSession {
         return standby;
     }
 
-    /** Returns whether the robot has reported that it has no known-good model. */
-    boolean isOutOfService() {
-        return outOfService;
-    }
+    /** Returns whether the robot has reported that it has no known-good model of {@code component}. */
+boolean isOutOfService(String component) { return outOfServiceComponents.contains(component); }
+
+/** Returns {@link CohortState#EMPTY} if the view or the agent lacks {@code component}. */
+CohortState getState(FleetView view, String component) { return directives.getState(view, placement).getState(component); }
 
     CounterForwarder getCounters() {
         return forwarder.getCounters();
@@ -145,7 +151,8 @@ final class RobotSession {
             forwarder.close();
             forwarder = new ReportForwarder(this, shard, placement, hello.getBootId());
         }
-        acceptPromotion(hello);
+        acceptPromotion(hello.getPromotion(), hello.getHighestStamp());
+hello.getComponentPromotionsList().stream().limit(Components.MAX_COUNT).forEach(promotion -> acceptPromotion(promotion, hello.getHighestStamp()));
         acceptOrders(hello.getHeldOrdersList());
         awaitedStamp = shard.getView().isOlderThan(hello.getHighestStamp()) ? hello.getHighestStamp() : null;
         // The Hello that makes a connection the standby follows one that has already reserved a slot.
@@ -172,7 +179,7 @@ final class RobotSession {
             getCounters().forwardCopy(frame.getCounterCopy(), nowMillis);
         }
         if (frame.hasStatus()) {
-            outOfService = frame.getStatus().getKnownGoodModelId() == 0;
+            outOfServiceComponents = findComponentsWithoutModel(frame.getStatus());
         }
         if (frame.getHeldOrdersCount() > 0) {
             acceptOrders(frame.getHeldOrdersList());
@@ -187,7 +194,14 @@ final class RobotSession {
         }
     }
 
-    /** Closes the connection of a robot that was removed, revoked or moved to another site. */
+    private static Set<String> findComponentsWithoutModel(RobotStatus status) {
+  Set<String> components = new HashSet<>();
+  if (status.getKnownGoodModelId() == 0) { components.add(Components.MAIN); }
+  status.getComponentStatusesMap().forEach((component, own) -> { if (own.getKnownGoodModelId() == 0) { components.add(component); } });
+  return Set.copyOf(components);
+}
+
+/** Closes the connection of a robot that was removed, revoked or moved to another site. */
     void refreshPlacement() {
         FleetView.Placement current = shard.getView().findRobot(getRobotName()).orElse(null);
         if (current == null || current.siteId() != placement.siteId() || current.robotId() != placement.robotId()) {
@@ -262,13 +276,14 @@ final class RobotSession {
                 .drainAcknowledgement(nowMillis)
                 .setLeaseNonce(forwarder.getLease().takeRenewal(shard.getConfirmedRound()))
                 .setSessionMillis(decoder.getSessionMillis(nowMillis))
-                .setLeaseRolloutId(directives.getCanaryRolloutId())
+                
                 .setSummaryPeriodMillis(shard.getView().getSummaryPeriodMillis())
                 .setHealthySeconds((int) (getHealthyMillis(nowMillis) / 1000))
                 .setPing(ping)
                 .setDegradationReason(reason)
                 .setDegraded(sentDegraded);
-        if (countsActivations && !standby) {
+        directives.setLeaseRolloutIds(acknowledgement);
+if (countsActivations && !standby) {
             getCounters().completeAcknowledgement(acknowledgement);
         }
         GatewayMessage message = GatewayMessage.newBuilder()
@@ -358,10 +373,8 @@ final class RobotSession {
     }
 
     /** Passes on a promotion that a restore may have lost. A robot can report only that of its own cohort. */
-    private void acceptPromotion(Hello hello) {
-        PromotionReport reported = hello.getPromotion();
-        Stamp stamp = hello.getHighestStamp();
-        if (reported.getRolloutId() != 0
+    private void acceptPromotion(PromotionReport reported, Stamp stamp) {
+  if (reported.getRolloutId() != 0 && shard.getView().hasComponent(reported.getComponent())
                 && ModelDigests.isValid(reported.getDigest())
                 && stamp.getGeneration() < shard.getView().getGeneration()
                 && reported.getStableCohortId()
@@ -373,7 +386,7 @@ final class RobotSession {
                     .getPromotions()
                     .addReport(PromotionReport.newBuilder()
                             .setStableCohortId(reported.getStableCohortId())
-                            .setDigest(reported.getDigest())
+                            .setComponent(reported.getComponent()).setDigest(reported.getDigest())
                             .setRolloutId(reported.getRolloutId())
                             .setStamp(Stamp.newBuilder()
                                     .setGeneration(stamp.getGeneration())

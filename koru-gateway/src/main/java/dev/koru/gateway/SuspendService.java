@@ -1,4 +1,5 @@
 package dev.koru.gateway;
+import dev.koru.cluster.ComponentAssignments;
 
 import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.NodeContext;
@@ -53,7 +54,10 @@ record SuspendService(NodeContext context, ViewKeeper keeper, OrderRelay relay, 
                     createResponse("an order must be signed by this cluster's operator key and have at most "
                             + RevertOrders.MAX_ORDER_BYTES + " bytes"));
         }
-        if (!newOrders.isEmpty()) {
+        if (newOrders.stream().anyMatch(this::hasWrongComponent)) {
+  return CompletableFuture.completedFuture(createResponse("this koru command predates components, and cannot suspend a rollout of one; upgrade it"));
+}
+if (!newOrders.isEmpty()) {
             newOrders.forEach(relay::acceptOrder);
             relay.sendToGateways();
         }
@@ -61,17 +65,21 @@ record SuspendService(NodeContext context, ViewKeeper keeper, OrderRelay relay, 
         return keeper.awaitWrite().thenApply(stored -> createResponse(""));
     }
 
-    /** A rollout's model can have any role, since a later rollout or a probe can take its place in every cohort. */
+    private boolean hasWrongComponent(RevertOrder order) {
+ return keeper.getView().getClusterView().rollouts().getRolloutsList().stream().anyMatch(rollout -> rollout.getRolloutId() == order.getRolloutId() && !rollout.getComponent().equals(order.getComponent()));
+}
+
+/** A rollout's model can have any role, since a later rollout or a probe can take its place in every cohort. */
     private List<SuspendResponse.Rollout> listRollouts() {
         ClusterView view = keeper.getView().getClusterView();
         Map<Long, String> digestsByModelId = new HashMap<>();
-        view.assignments().getStatesList().stream()
+        ComponentAssignments.streamStates(view.assignments())
                 .flatMap(CohortState::streamModels)
                 .forEach(model -> digestsByModelId.put(ModelDigests.toModelId(model.getDigest()), model.getDigest()));
         return view.rollouts().getRolloutsList().stream()
                 .map(rollout -> SuspendResponse.Rollout.newBuilder()
                         .setRolloutId(rollout.getRolloutId())
-                        .setName(rollout.getName())
+                        .setName(rollout.getName()).setComponent(rollout.getComponent())
                         .setDigest(digestsByModelId.getOrDefault(rollout.getCandidateModelId(), rollout.getDigest()))
                         .build())
                 .filter(rollout -> !rollout.getDigest().isEmpty())

@@ -187,7 +187,7 @@ class SuspendServiceTest {
                 .isEqualTo(Stream.of(expectedGenerations.split(" "))
                         .map(Long::parseLong)
                         .map(generation -> RevertOrders.createSuspension(
-                                        "cluster", GatewayFixture.CANDIDATE, generation, "collisions", generation)
+                                        "cluster", "", GatewayFixture.CANDIDATE, generation, "collisions", generation)
                                 .getOrderId())
                         .toList());
     }

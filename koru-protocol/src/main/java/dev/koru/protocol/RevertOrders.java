@@ -63,16 +63,16 @@ public final class RevertOrders {
         return ModelDigests.toModelId(ModelDigests.computeDigest(request.toByteArray())) | 1;
     }
 
-    /** Like the other overload, in the first generation. */
+    /** Like the other overload, for "main" in the first generation. */
     public static RevertOrder.Builder createSuspension(String clusterId, String digest, long rolloutId, String reason) {
-        return createSuspension(clusterId, digest, rolloutId, reason, 1);
+        return createSuspension(clusterId, Components.MAIN, digest, rolloutId, reason, 1);
     }
 
     /** Returns the unsigned order that suspends a rollout. Only its id has {@code generation}. */
     public static RevertOrder.Builder createSuspension(
-            String clusterId, String digest, long rolloutId, String reason, long generation) {
+            String clusterId, String component, String digest, long rolloutId, String reason, long generation) {
         RevertOrder.Builder order = RevertOrder.newBuilder()
-                .setClusterId(clusterId)
+                .setClusterId(clusterId).setComponent(component)
                 .setDigest(digest)
                 .setRolloutId(rolloutId)
                 .setReason(reason);

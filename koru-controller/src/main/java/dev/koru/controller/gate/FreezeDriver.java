@@ -1,4 +1,5 @@
 package dev.koru.controller.gate;
+import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.controller.proto.ChangeRollout;
 import dev.koru.controller.proto.ControllerState;
@@ -47,7 +48,7 @@ public final class FreezeDriver {
             return;
         }
         ControllerState state = replica.getState();
-        Set<Long> promotingIds = state.getLineages().getLineagesList().stream()
+        Set<Long> promotingIds = ComponentStates.selectEach(state).stream().flatMap(scoped -> scoped.getLineages().getLineagesList().stream())
                 .map(Lineages::getPromotingRolloutId)
                 .collect(Collectors.toSet());
         state.getRolloutsList().stream()

@@ -1,4 +1,5 @@
 package dev.koru.controller.gate;
+import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.rollout.RolloutSpec;
@@ -89,7 +90,7 @@ public final class GatePlans {
     private static boolean isFirstAssignment(ControllerState state, String digest) {
         return state.getRolloutsList().stream()
                         .noneMatch(rollout -> rollout.getModel().getDigest().equals(digest))
-                && state.getLineages().getLineagesList().stream()
+                && ComponentStates.selectByModel(state, digest).getLineages().getLineagesList().stream()
                         .flatMap(lineage -> lineage.getPromotionsList().stream())
                         .noneMatch(promotion -> promotion.getDigest().equals(digest));
     }

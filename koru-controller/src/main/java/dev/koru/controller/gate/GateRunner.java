@@ -1,4 +1,5 @@
 package dev.koru.controller.gate;
+import dev.koru.controller.state.ComponentStates;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.api.ApiException;
@@ -139,7 +140,7 @@ public final class GateRunner {
                 () -> {
                     inputs.delegation().beginStageStart();
                     adoptState(state);
-                    try (RolloutGate gate = new RolloutGate(inputs, state, rollout)) {
+                    try (RolloutGate gate = new RolloutGate(inputs, ComponentStates.selectComponent(state, rollout), rollout)) {
                         return StartRollout.newBuilder()
                                 .setFirstStep(inputs.clock().addRecord(gate.drawFirstStage()))
                                 .setRollout(rollout.toBuilder()
@@ -187,9 +188,10 @@ public final class GateRunner {
         for (RolloutRecord rollout : rollouts) {
             RolloutDriver driver = drivers.get(rollout.getId());
             stageAdopted |= driver == null || driver.getStageIndex() != rollout.getStageIndex();
-            drivers.computeIfAbsent(
-                            rollout.getId(), id -> new RolloutDriver(inputs, new RolloutGate(inputs, state, rollout)))
-                    .onState(state, rollout);
+            ControllerState scoped = ComponentStates.selectComponent(state, rollout);
+     drivers.computeIfAbsent(
+       rollout.getId(), id -> new RolloutDriver(inputs, new RolloutGate(inputs, scoped, rollout)))
+     .onState(scoped, rollout);
             warmUp.startOnce(state, rollout, inputs.clock());
         }
     }

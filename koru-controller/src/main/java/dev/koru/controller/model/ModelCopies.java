@@ -1,4 +1,5 @@
 package dev.koru.controller.model;
+import dev.koru.cluster.ComponentAssignments;
 
 import com.google.protobuf.ByteString;
 import dev.koru.api.ApiException;
@@ -105,7 +106,7 @@ public final class ModelCopies {
     /** Finds the copies that the controllers lack. Only those among {@code incompleteNames} are expected to lack any. */
     public CompletableFuture<MissingCopies> findMissingCopies(
             ControllerState state, List<String> controllerNames, List<String> incompleteNames) {
-        List<ModelManifest> assignedModels = DesiredStates.buildAssignments(state).getStatesList().stream()
+        List<ModelManifest> assignedModels = ComponentAssignments.streamStates(DesiredStates.buildViewAssignments(state))
                 .flatMap(desired -> Stream.of(desired.getKnownGood(), desired.getCandidate()))
                 .filter(model -> !model.getDigest().isEmpty())
                 .distinct()

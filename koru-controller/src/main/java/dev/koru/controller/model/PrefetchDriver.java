@@ -1,4 +1,6 @@
 package dev.koru.controller.model;
+import dev.koru.controller.state.ComponentStates;
+import dev.koru.controller.proto.ControllerState;
 
 import dev.koru.controller.proto.ChangePrefetches;
 import dev.koru.controller.proto.PrefetchRecord;
@@ -32,12 +34,16 @@ public final class PrefetchDriver {
     }
 
     private void reviewPrefetches() {
+        ComponentStates.selectEach(replica.getState()).forEach(this::reviewComponent);
+    }
+
+    private void reviewComponent(ControllerState state) {
         if (!replica.canAppend() || !proposal.isDone()) {
             return;
         }
         Instant now = environment.getWallTime();
         ChangePrefetches.Builder change = ChangePrefetches.newBuilder();
-        for (PrefetchRecord prefetch : replica.getState().getPrefetchesList()) {
+        for (PrefetchRecord prefetch : state.getPrefetchesList()) {
             boolean closed = Prefetches.isOutsideWindow(prefetch, now);
             if (now.toEpochMilli() >= prefetch.getExpiryEpochMillis()) {
                 change.addExpiredIds(prefetch.getId());
@@ -49,7 +55,7 @@ public final class PrefetchDriver {
         }
         if (!change.build().equals(ChangePrefetches.getDefaultInstance())) {
             proposal = replica.propose(Commands.createCommand(Commands.SYSTEM_ACTOR)
-                    .setChangePrefetches(change)
+                    .setChangePrefetches(change.setComponent(state.getSelectedComponent()))
                     .build());
         }
     }

@@ -1,4 +1,5 @@
 package dev.koru.controller.policy;
+import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.policy.Policy;
@@ -39,7 +40,7 @@ public final class Policies {
     }
 
     /** Throws {@link ApiException} if the actor of {@code command} may not issue it. The gate has no token and no limits. */
-    public static void checkCommand(ControllerState state, Command command) {
+    public static void checkCommand(ControllerState clusterState, Command command) { ControllerState state = ComponentStates.selectByCommand(clusterState, command);
         try {
             AccessControl.findToken(state, command.getOrigin().getActor()).ifPresent(token -> {
                 TokenScope.checkCommand(state, token, command);

@@ -1,4 +1,5 @@
 package dev.koru.controller.replica;
+import dev.koru.controller.state.ComponentStates;
 
 import com.google.protobuf.ByteString;
 import dev.koru.api.ApiException;
@@ -213,7 +214,7 @@ public final class Reverter {
                                 pending,
                                 () -> OrderBuilder.describeOmissions(ordered, command, order),
                                 () -> OrderBuilder.lacksEnrolledRobots(published, command)
-                                        && Enrollments.excludesModel(published, order.getDigest()))));
+                                        && Enrollments.excludesModel(ComponentStates.selectComponent(published, order.getComponent()), order.getDigest()))));
     }
 
     /** Sends an order that exceeds the size limit in parts, and returns the last. A leader saves the request sooner. */

@@ -1,4 +1,8 @@
 package dev.koru.controller.service;
+import dev.koru.protocol.wire.Assignments;
+import java.util.SortedMap;
+import dev.koru.cluster.ComponentAssignments;
+import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.cluster.ClusterView;
 import dev.koru.controller.proto.ControllerState;
@@ -31,12 +35,12 @@ final class ViewBuilder {
                 && state.getStamp().getGeneration() == previousState.getStamp().getGeneration()
                 && state.getSettings().getFeatureLevel()
                         == previousState.getSettings().getFeatureLevel()
-                && state.getLineages().equals(previousState.getLineages());
+                && state.getLineages().equals(previousState.getLineages()) && state.getOtherComponentsMap().equals(previousState.getOtherComponentsMap());
         boolean sameInventory = state.getInventory().equals(previousState.getInventory());
         boolean sameAssignments = unchanged
                 && sameInventory
                 && state.getPrefetchesList().equals(previousState.getPrefetchesList())
-                && (state.getPrefetchesCount() == 0 || state.getModelsList().equals(previousState.getModelsList()));
+                && ((state.getPrefetchesCount() == 0 && state.getOtherComponentsCount() == 0) || state.getModelsList().equals(previousState.getModelsList()));
         previousState = state;
         view = new ClusterView(
                 state.getStamp(),
@@ -45,12 +49,18 @@ final class ViewBuilder {
                 state.getInventory().getTable(),
                 sameAssignments
                         ? view.assignments()
-                        : FormerCohorts.addRevocations(state, DesiredStates.buildAssignments(state)),
+                        : buildAssignments(state),
                 unchanged ? view.rollouts() : buildMonitoredRollouts(state),
                 RecoveryControl.describeRevocations(state),
                 sameInventory ? view.retiredRobots() : listRetiredRobots(state.getInventory()),
                 sameInventory ? view.recentMoves() : MoveHistory.listRecentMoves(state));
         return view;
+    }
+
+    private static Assignments buildAssignments(ControllerState state) {
+        SortedMap<String, Assignments> byComponent = ComponentAssignments.splitAssignments(DesiredStates.buildViewAssignments(state));
+        byComponent.replaceAll((component, assignments) -> FormerCohorts.addRevocations(ComponentStates.selectComponent(state, component), assignments));
+        return ComponentAssignments.joinAssignments(byComponent);
     }
 
     private static RetiredRobots listRetiredRobots(Inventory inventory) {
@@ -68,7 +78,7 @@ final class ViewBuilder {
         MonitoredRollouts.Builder rollouts = MonitoredRollouts.newBuilder();
         for (RolloutRecord rollout : Rollouts.listMonitored(state)) {
             rollouts.addRollouts(ReturnedRollouts.summarizeRollout(state, rollout)
-                    .setName(rollout.getName())
+                    .setName(rollout.getName()).setComponent(rollout.getModel().getComponent())
                     .setCandidateModelId(
                             ModelDigests.toModelId(rollout.getModel().getDigest()))
                     .setStageIndex(rollout.getStageIndex())

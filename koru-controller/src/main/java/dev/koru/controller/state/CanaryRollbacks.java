@@ -1,4 +1,6 @@
 package dev.koru.controller.state;
+import dev.koru.cluster.ComponentAssignments;
+import java.util.SortedMap;
 
 import dev.koru.cluster.RecoveredRevocations;
 import dev.koru.controller.proto.ControllerState;
@@ -67,6 +69,13 @@ public final class CanaryRollbacks {
         if (RecoveredRevocations.containsLaterStamp(state.getRevocations(), view.getStamp())) {
             return view;
         }
+        SortedMap<String, Assignments> byComponent = ComponentAssignments.splitAssignments(view.getAssignments());
+        byComponent.replaceAll((component, assignments) -> extendAssignments(ComponentStates.selectComponent(state, component), view.toBuilder().setAssignments(assignments).build()));
+        Assignments extended = ComponentAssignments.joinAssignments(byComponent);
+        return extended.equals(view.getAssignments()) ? view : view.toBuilder().setAssignments(extended).build();
+    }
+
+    private static Assignments extendAssignments(ControllerState state, ViewUpdate view) {
         Set<String> rejectedDigests = listRejectedDigests(view.getAssignments());
         rejectedDigests.removeIf(digest -> ReportedPromotions.hasModelAfter(state, digest, view.getStamp()));
         BitSet declared = Lineages.findCohorts(
@@ -97,9 +106,7 @@ public final class CanaryRollbacks {
                 assignments.setCohortStateIndexes(earlierId, index);
             }
         });
-        return addedIndexes.isEmpty()
-                ? view
-                : view.toBuilder().setAssignments(assignments).build();
+        return assignments.build();
     }
 
     private static boolean isLostPromotion(ControllerState state, Lineage lineage, Lineage.Promotion promotion) {

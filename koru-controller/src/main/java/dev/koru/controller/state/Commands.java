@@ -44,7 +44,7 @@ public final class Commands {
     }
 
     /**
-     * Returns the state after {@code received}. The stamp of {@code state} must be that of the command's entry.
+     * Returns the state after {@code received}, with the same selected component. The stamp of {@code state} must be that of the command's entry.
      *
      * @throws ApiException if the command is invalid in this state
      * @throws UnreadableDataException if a later version of Koru wrote the command
@@ -55,6 +55,12 @@ public final class Commands {
         if (OrderControl.isRepeatedOrder(state, command) || AuditLog.containsRequest(state, command)) {
             return state;
         }
+        ControllerState after = ComponentStates.selectComponent(
+                applyToComponent(ComponentStates.selectByCommand(state, command), command), state.getSelectedComponent());
+        return command.hasDeleteModel() ? ComponentStates.removeUnusedComponents(after) : after;
+    }
+
+    private static ControllerState applyToComponent(ControllerState state, Command command) {
         Transaction transaction = new Transaction(Upgrades.raiseLevel(state, command.getFeatureLevel()), command);
         if (!OrderControl.isReturnedOrder(state, command)) {
             AccessControl.checkActor(transaction);
@@ -75,7 +81,7 @@ public final class Commands {
         if (transaction.supports(ControllerFeature.SIGNING_KEY_REVOCATION)) {
             SigningKeys.pauseRollouts(transaction);
         }
-        RevokedFallbacks.removeFromState(state, transaction);
+        transaction.forEachComponent(scoped -> RevokedFallbacks.removeFromState(state.getSettings(), scoped));
         AuditLog.appendRecord(transaction.getState(), command);
         return transaction.getState().build();
     }
@@ -128,7 +134,7 @@ public final class Commands {
             case RECORD_PARTITION_RECOVERY ->
                 PartitionRecoveries.recordRecovery(transaction, command.getRecordPartitionRecovery());
             case RECORD_PROMOTIONS ->
-                ReportedPromotions.recordReports(transaction.getState(), command.getRecordPromotions());
+                transaction.forEachComponent(scoped -> ReportedPromotions.recordReports(scoped.getState(), command.getRecordPromotions()));
             case BODY_NOT_SET -> {}
         }
     }

@@ -1,4 +1,8 @@
 package dev.koru.controller.state;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import dev.koru.cluster.ComponentAssignments;
+import dev.koru.controller.proto.ControllerState;
 
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.Lineage;
@@ -43,13 +47,22 @@ public final class DesiredStates {
 
     private DesiredStates() {}
 
+    /** Returns the assignments of all components, as a view has them. */
+    public static Assignments buildViewAssignments(ControllerState state) {
+        SortedMap<String, Assignments> byComponent = new TreeMap<>();
+        ComponentStates.selectEach(state).forEach(scoped -> byComponent.put(scoped.getSelectedComponent(), buildAssignments(scoped)));
+        return ComponentAssignments.joinAssignments(byComponent);
+    }
+
+    /** Returns the assignments of the selected component. */
     public static Assignments buildAssignments(ControllerStateOrBuilder state) {
         LineageTable table = state.getLineages();
         Participation[] promoted = new Participation[table.getCohortLineageIndexesCount()];
         Participation[] active = new Participation[promoted.length];
         for (int index = 0; index < state.getRolloutsCount(); index++) {
             RolloutRecord rollout = state.getRollouts(index);
-            if (Rollouts.isActive(rollout)) {
+if (!ComponentStates.isSelected(state, rollout)) { continue; }
+if (Rollouts.isActive(rollout)) {
                 addParticipations(state, index, active);
             } else if (Rollouts.isWatched(rollout) || rollout.getFrozenSiteIdsCount() > 0) {
                 addParticipations(state, index, promoted);

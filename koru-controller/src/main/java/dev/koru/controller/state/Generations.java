@@ -69,27 +69,16 @@ public final class Generations {
         Transaction transaction = new Transaction(lastKnownState, command);
         ControllerState.Builder state = transaction.getState();
         state.setStamp(createFirstStamp(generation))
-                .clearDefaultModelDigest()
                 .clearStagedFragments()
                 .clearAnnouncedModels();
         RecoveryControl.recordRecoveredStamp(state, last);
-        RollbackControl.rollBackMatches(transaction, Rollouts::isActive, DecisionRecord.Kind.ROLLBACK);
+        transaction.forEachComponent(Generations::endActiveRollouts);
         lastKnownState.getRolloutsList().stream()
                 .filter(rollout -> Rollouts.isActive(rollout) || rollout.getState() == RolloutRecord.State.PROMOTED)
                 .forEach(rollout -> state.addInterruptedRolloutIds(rollout.getId()));
-        state.setLineages(lastKnownState.getLineages());
-        for (RolloutRecord rollout : Rollouts.listActive(lastKnownState)) {
-            // The id is negated, so that a later rollback of the same rollout changes the directive again.
-            Lineages.changeCohorts(
-                    state,
-                    Rollouts.getExposedCohorts(rollout)::get,
-                    lineage -> lineage.toBuilder()
-                            .setWithdrawnRolloutId(-rollout.getId())
-                            .build());
-        }
         LostPromotions.keepPlans(state, lastKnownState);
-        Lineages.changeAllCohorts(state, ClearedHistories::clearHistory);
-        RolloutReconciler.reconcileRollouts(transaction);
+        transaction.forEachComponent(scoped -> {Lineages.changeAllCohorts(state, ClearedHistories::clearHistory);
+  RolloutReconciler.reconcileRollouts(scoped);});
         AuditLog.appendRecord(state, command);
         return state.build();
     }
@@ -165,8 +154,25 @@ public final class Generations {
                 .build();
     }
 
+    /** Rolls them back without revoking their models. */
+    private static void endActiveRollouts(Transaction transaction) {
+        ControllerState lastKnownState = transaction.getPreviousState();
+        ControllerState.Builder state = transaction.getState().clearDefaultModelDigest();
+        RollbackControl.rollBackMatches(transaction, Rollouts::isActive, DecisionRecord.Kind.ROLLBACK);
+        state.setLineages(lastKnownState.getLineages());
+        for (RolloutRecord rollout : Rollouts.listSelectedActive(lastKnownState)) {
+            // The id is negated, so that a later rollback of the same rollout changes the directive again.
+            Lineages.changeCohorts(
+                    state,
+                    Rollouts.getExposedCohorts(rollout)::get,
+                    lineage -> lineage.toBuilder()
+                            .setWithdrawnRolloutId(-rollout.getId())
+                            .build());
+        }
+    }
+
     private static List<String> listKnownGoodNames(ControllerState state) {
-        return state.getLineages().getLineagesList().stream()
+        return ComponentStates.selectEach(state).stream().flatMap(scoped -> scoped.getLineages().getLineagesList().stream())
                 .flatMap(lineage -> Lineages.findKnownGood(lineage).stream())
                 .map(promotion -> Models.getModel(state, promotion.getDigest())
                         .getManifest()

@@ -1,4 +1,8 @@
 package dev.koru.controller.state;
+import dev.koru.cluster.ComponentAssignments;
+import java.util.SortedMap;
+import java.util.Objects;
+import dev.koru.controller.proto.ControllerState;
 
 import dev.koru.api.fleet.ImportPreview;
 import dev.koru.api.fleet.ModelChange;
@@ -18,26 +22,24 @@ public final class ImportImpact {
 
     private final Inventory before;
     private final Inventory after;
-    private final Assignments assignments;
+    private final SortedMap<String, Assignments> assignmentsByComponent;
     private final ModelChanges changes;
     private int addedCount;
     private int movedCount;
     private int retiredCount;
 
-    public ImportImpact(ControllerStateOrBuilder stateBefore, ControllerStateOrBuilder stateAfter) {
+    public ImportImpact(ControllerState stateBefore, ControllerState stateAfter) {
         before = stateBefore.getInventory();
         after = stateAfter.getInventory();
-        assignments = DesiredStates.buildAssignments(stateAfter);
+        assignmentsByComponent = ComponentAssignments.splitAssignments(DesiredStates.buildViewAssignments(stateAfter));
         changes = new ModelChanges(after.getTable());
-        compareRobots(DesiredStates.buildAssignments(stateBefore));
+        compareRobots(ComponentAssignments.splitAssignments(DesiredStates.buildViewAssignments(stateBefore)));
     }
 
     public ImportPreview createPreview() {
         Map<String, BitSet> cohortsByModel = new TreeMap<>();
         Cohorts.subtract(Cohorts.findOccupied(after), Cohorts.findOccupied(before)).stream()
-                .forEach(cohortId -> cohortsByModel
-                        .computeIfAbsent(getModelName(assignments, cohortId), absent -> new BitSet())
-                        .set(cohortId));
+                .forEach(cohortId -> listModelNames(cohortId).forEach(model -> cohortsByModel.computeIfAbsent(model, absent -> new BitSet()).set(cohortId)));
         List<ImportPreview.NewCohorts> newCohorts = new ArrayList<>();
         cohortsByModel.forEach((model, cohortIds) -> newCohorts.add(new ImportPreview.NewCohorts(
                 model.isEmpty() ? null : model,
@@ -76,7 +78,7 @@ public final class ImportImpact {
         return Math.min(MAX_ROUTINE_ROBOT_COUNT, Math.max(1, fleetRobotCount * MAX_ROUTINE_PERCENT / 100));
     }
 
-    private void compareRobots(Assignments previousAssignments) {
+    private void compareRobots(Map<String, Assignments> previousByComponent) {
         int[] sources = Cohorts.getLastCohortIds(before);
         addedCount = after.getTable().getRobotCohortIdsCount() - sources.length;
         for (int robotId = 0; robotId < sources.length; robotId++) {
@@ -95,13 +97,20 @@ public final class ImportImpact {
                 movedCount++;
             }
             if (sources[robotId] != Cohorts.RETIRED) {
-                changes.addRobots(
-                        getModelName(previousAssignments, sources[robotId]),
-                        getModelName(assignments, cohortId),
-                        cohortId,
-                        1);
+                int sourceId = sources[robotId];
+      assignmentsByComponent.forEach((component, assignments) -> changes.addRobots(
+      getModelName(Objects.requireNonNull(previousByComponent.get(component)), sourceId),
+      getModelName(assignments, cohortId),
+      cohortId,
+      1));
             }
         }
+    }
+
+    /** Lists the cohort's model of each component that has one, or else one empty name. */
+    private List<String> listModelNames(int cohortId) {
+        List<String> names = assignmentsByComponent.values().stream().map(assignments -> getModelName(assignments, cohortId)).filter(name -> !name.isEmpty()).toList();
+        return names.isEmpty() ? List.of("") : names;
     }
 
     private static String getModelName(Assignments assignments, int cohortId) {

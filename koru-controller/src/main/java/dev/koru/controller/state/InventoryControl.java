@@ -33,15 +33,15 @@ public final class InventoryControl {
         applyFragments(state, commit);
         state.setInventory(state.getInventory().toBuilder()
                 .setTable(StableIds.assignStableIds(state.getInventory().getTable(), previous.getTable())));
-        CohortInheritance.assignLineages(state, previous);
+        transaction.forEachComponent(scoped -> CohortInheritance.assignLineages(state, previous));
         recordDepartures(transaction, previous.getTable());
-        RolloutReconciler.reconcileRollouts(transaction);
+        transaction.forEachComponent(RolloutReconciler::reconcileRollouts);
         if (transaction.supports(ControllerFeature.MODEL_SPREAD_LIMIT)) {
-            new ModelSpread(transaction).recordImport();
+            ModelSpread.recordImport(transaction);
         }
         if (previous.getTable().getRobotNamesCount() > 0) {
             transaction.requireConfirmation(
-                    "the import", new ImportImpact(transaction.getPreviousState(), state).listConsequences());
+                    "the import", new ImportImpact(transaction.getPreviousState(), state.build()).listConsequences());
         }
     }
 

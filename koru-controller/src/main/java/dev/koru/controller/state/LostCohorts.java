@@ -26,7 +26,7 @@ final class LostCohorts {
      * Adds the sites and cohorts of {@code earlier} that the inventory lacks, without robots or models. They get their earlier
      * ids unless an import has taken those.
      */
-    static void addMissingCohorts(ControllerState.Builder state, FleetTable earlier) {
+    static void addMissingCohorts(Transaction transaction, FleetTable earlier) { ControllerState.Builder state = transaction.getState();
         Inventory inventory = state.getInventory();
         FleetTable.Builder table = inventory.getTable().toBuilder();
         int[] siteIds = addMissingSites(table, earlier, state.getTopology().getPartitionsCount());
@@ -48,11 +48,15 @@ final class LostCohorts {
                 .setRevision(inventory.getRevision() + 1)
                 .setTable(StableIds.assignStableIds(table.build(), inventory.getTable()))
                 .addAllCohortRobotCounts(Collections.nCopies(addedCount, 0)));
+        transaction.forEachComponent(scoped -> addMissingLineages(state));
+    }
+
+    private static void addMissingLineages(ControllerState.Builder state) {
         LineageTable.Builder lineages = state.getLineages().toBuilder();
         Lineage initial = Lineage.newBuilder()
                 .addAllRevokedDigests(RecoveryControl.listRecalledDigests(state))
                 .build();
-        for (int cohortId = inventory.getTable().getCohortsCount(); cohortId < table.getCohortsCount(); cohortId++) {
+        for (int cohortId = lineages.getCohortLineageIndexesCount(); cohortId < state.getInventory().getTable().getCohortsCount(); cohortId++) {
             lineages.addCohortLineageIndexes(lineages.getLineagesCount())
                     .addLineages(applyDeferredRevocations(state, cohortId, initial));
         }

@@ -30,14 +30,27 @@ final class ModelSpread {
         before = transaction.getPreviousState();
         state = transaction.getState();
         actor = transaction.getOrigin().getActor();
-        mayOverride = AccessControl.findToken(before, actor)
-                .map(token -> AccessControl.mayOverride(before, token))
-                .orElse(true);
+        mayOverride = mayOverride(transaction);
         verifiedRobots = new VerifiedRobots(before);
     }
 
     /** Counts the import that the transaction has applied. Throws {@link ApiException} if it exceeds a limit. */
-    void recordImport() {
+    static void recordImport(Transaction transaction) {
+        transaction.forEachComponent(scoped -> new ModelSpread(scoped).countMoves());
+        int robotCount = transaction.getPreviousState().getInventory().getTable().getRobotCohortIdsCount();
+        if (!mayOverride(transaction) && robotCount > 0) {
+            VerifiedRobots.markUnverified(transaction.getState(), robotCount);
+        }
+    }
+
+    private static boolean mayOverride(Transaction transaction) {
+        ControllerState before = transaction.getPreviousState();
+        return AccessControl.findToken(before, transaction.getOrigin().getActor())
+                .map(token -> AccessControl.mayOverride(before, token))
+                .orElse(true);
+    }
+
+    private void countMoves() {
         int[] sourceIds = Cohorts.getLastCohortIds(before.getInventory());
         Map<List<Integer>, Integer> countsByLineagePair = new HashMap<>();
         for (int robotId = 0; robotId < sourceIds.length; robotId++) {
@@ -65,9 +78,7 @@ final class ModelSpread {
             }
         });
         changesByDigest.forEach(this::addRobots);
-        if (!mayOverride && sourceIds.length > 0) {
-            VerifiedRobots.markUnverified(state, sourceIds.length);
-        }
+        
     }
 
     /** Counts the baseline {@code digest} of {@code cohortIds}. Throws {@link ApiException} if it exceeds the limit. */

@@ -104,10 +104,10 @@ final class ReconstructedRollouts {
         return groups;
     }
 
-    /** The fleet's latest rollout is the best evidence of what the operator lets the gate do. */
+    /** The component's latest rollout is the best evidence of what the operator lets the gate do. */
     private static StoredSpec assumeSpec(ControllerState.Builder state) {
         StoredSpec latest = state.getRolloutsList().stream()
-                .filter(RolloutRecord::hasSpec)
+                .filter(rollout -> rollout.hasSpec() && ComponentStates.isSelected(state, rollout))
                 .map(RolloutRecord::getSpec)
                 .reduce(DEFAULT_SPEC, (earlier, later) -> later);
         return DEFAULT_SPEC.toBuilder()

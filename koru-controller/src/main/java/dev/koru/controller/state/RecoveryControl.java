@@ -1,4 +1,5 @@
 package dev.koru.controller.state;
+import dev.koru.cluster.ComponentAssignments;
 
 import dev.koru.cluster.RecoveredRevocations;
 import dev.koru.controller.migration.ControllerFeature;
@@ -86,24 +87,34 @@ public final class RecoveryControl {
         }
         recordRecoveredStamp(state, superseded.getStamp());
 
-        LostCohorts.addMissingCohorts(state, superseded.getFleet());
-        for (String digest : lost.getRecalledDigestsList()) {
-            if (Models.findIndex(state, digest).isEmpty()) {
-                recallUnregisteredModel(state, digest);
-            } else if (!Models.listRecalledDigests(state).contains(digest)) {
-                ModelControl.recallModel(transaction, digest);
-            }
-        }
-        recoverRollbacks(transaction, superseded);
-        if (transaction.supports(ControllerFeature.RECONSTRUCTED_ROLLOUTS)) {
-            ReturnedRollouts.recordView(state, superseded);
-        }
+        LostCohorts.addMissingCohorts(transaction, superseded.getFleet());
+  transaction.forEachComponent(scoped -> lost.getRecalledDigestsList().forEach(digest -> recoverRecall(scoped, digest)));
+  ComponentAssignments.splitAssignments(superseded.getAssignments()).forEach((component, assignments) -> transaction.runInComponent(component, scoped -> {
+  ViewUpdate view = superseded.toBuilder().setAssignments(assignments).build();
+  recoverRollbacks(scoped, view);
+  if (scoped.supports(ControllerFeature.RECONSTRUCTED_ROLLOUTS)) {
+   ReturnedRollouts.recordView(state, view);
+  }}));
         if (transaction.supports(ControllerFeature.RECOVERED_ORDER_IDS)) {
             Set<Long> orderIds = new TreeSet<>(lost.getSettledOrderIdsList());
             orderIds.addAll(state.getRecoveredOrderIdsList());
             state.getRevocations().getSettledOrderIdsList().forEach(orderIds::remove);
             state.clearRecoveredOrderIds().addAllRecoveredOrderIds(orderIds);
         }
+    }
+
+    /** The component of a model that the state lacks is unknown, so each revokes it. */
+    private static void recoverRecall(Transaction transaction, String digest) {
+        ControllerState.Builder state = transaction.getState();
+        if (Models.findIndex(state, digest).isEmpty()) {
+            recallUnregisteredModel(state, digest);
+        } else if (isSelected(state, digest) && !Models.listRecalledDigests(state).contains(digest)) {
+            ModelControl.recallModel(transaction, digest);
+        }
+    }
+
+    private static boolean isSelected(ControllerStateOrBuilder state, String digest) {
+        return Models.getModel(state, digest).getManifest().getComponent().equals(state.getSelectedComponent());
     }
 
     /** The name of a token or key that the state lacks is kept, because a later restore can bring it back. */
@@ -211,12 +222,12 @@ public final class RecoveryControl {
         }
     }
 
-    /** Lists the models that every cohort revokes. That includes those which a restore has unregistered. */
+    /** Lists the models that every cohort revokes in the selected component. That includes those which a restore has unregistered. */
     static List<String> listRecalledDigests(ControllerStateOrBuilder state) {
         List<String> unregistered = ControllerFeature.UNREGISTERED_RECALLS.isSupportedBy(state)
                 ? state.getRevocations().getRecalledDigestsList()
                 : List.of();
-        return Stream.concat(Models.listRecalledDigests(state).stream(), unregistered.stream())
+        return Stream.concat(Models.listRecalledDigests(state).stream().filter(digest -> isSelected(state, digest)), unregistered.stream())
                 .distinct()
                 .toList();
     }

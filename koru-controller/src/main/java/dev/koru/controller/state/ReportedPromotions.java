@@ -28,7 +28,9 @@ public final class ReportedPromotions {
 
     /** Returns the command that saves {@code reports}, unless {@code state} needs none of them. */
     public static Optional<Command> createCommand(ControllerState state, PromotionReports reports) {
-        return Optional.of(selectNewReports(state, reports))
+        PromotionReports.Builder newReports = PromotionReports.newBuilder();
+        ComponentStates.selectEach(state).forEach(scoped -> newReports.mergeFrom(selectNewReports(scoped, reports)));
+        return Optional.of(newReports.build())
                 .filter(selected -> selected.getReportsCount() > 0)
                 .map(selected -> Commands.createCommand(Commands.SYSTEM_ACTOR)
                         .setRecordPromotions(selected)
@@ -54,7 +56,7 @@ public final class ReportedPromotions {
                                 StableIds.getStableCohortId(state.getInventory().getTable(), cohortId))
                         .setDigest(earlier.getKnownGood().getDigest())
                         .setRolloutId(earlier.getKnownGoodRolloutId())
-                        .setStamp(superseded.getStamp());
+                        .setStamp(superseded.getStamp()).setComponent(state.getSelectedComponent());
             }
         }
         recordReports(state, reports.build());
@@ -128,7 +130,7 @@ public final class ReportedPromotions {
                 state.getRolloutsList().stream().map(RolloutRecord::getId).collect(Collectors.toSet());
         return PromotionReports.newBuilder()
                 .addAllReports(reports.getReportsList().stream()
-                        .filter(report -> !knownRolloutIds.contains(report.getRolloutId())
+                        .filter(report -> report.getComponent().equals(state.getSelectedComponent()) && !knownRolloutIds.contains(report.getRolloutId())
                                 && report.getStamp().getGeneration()
                                         < state.getStamp().getGeneration()
                                 && Stamps.isOlder(

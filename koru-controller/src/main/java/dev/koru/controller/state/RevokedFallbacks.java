@@ -1,4 +1,5 @@
 package dev.koru.controller.state;
+import dev.koru.protocol.wire.ClusterSettings;
 
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
@@ -23,10 +24,9 @@ final class RevokedFallbacks {
     }
 
     /** Runs after each command. It finds those of a state that the command has upgraded, and of the histories that it has merged. */
-    static void removeFromState(ControllerState before, Transaction transaction) {
+    static void removeFromState(ClusterSettings previousSettings, Transaction transaction) {
         ControllerState.Builder state = transaction.getState();
-        boolean unchanged = before.getLineages().equals(state.getLineages())
-                && before.getSettings().getFeatureLevel() == state.getSettings().getFeatureLevel();
+        boolean unchanged = transaction.getPreviousState().getLineages().equals(state.getLineages()) && previousSettings.getFeatureLevel() == state.getSettings().getFeatureLevel();
         if (!unchanged
                 && state.getLineages().getLineagesList().stream()
                         .anyMatch(lineage -> !removeFromLineage(state, lineage).equals(lineage))) {

@@ -59,11 +59,11 @@ final class RollbackControl {
         RolloutReconciler.reconcileRollouts(transaction);
     }
 
-    /** Rolls back whole rollouts, even where that leaves no model. */
+    /** Rolls back whole rollouts of the selected component, even where that leaves no model. */
     static void rollBackMatches(Transaction transaction, Predicate<RolloutRecord> filter, DecisionRecord.Kind kind) {
         for (int index = 0; index < transaction.getState().getRolloutsCount(); index++) {
             RolloutRecord rollout = transaction.getState().getRollouts(index);
-            if (rollout.getState() != RolloutRecord.State.ROLLED_BACK && filter.test(rollout)) {
+            if (rollout.getState() != RolloutRecord.State.ROLLED_BACK && ComponentStates.isSelected(transaction.getState(), rollout) && filter.test(rollout)) {
                 rollBackRollout(transaction, index, rollout.toBuilder(), kind);
             }
         }

@@ -42,7 +42,7 @@ public final class RollbackScope {
             RolloutRecord rollout = Rollouts.getRollout(state, request.getRollout());
             BitSet selected = Cohorts.intersect(
                     Cohorts.selectCohorts(state.getInventory(), readSelector(request.getSelector())),
-                    RollbackControl.findSelectableCohorts(state, rollout));
+                    RollbackControl.findSelectableCohorts(ComponentStates.selectComponent(state, rollout), rollout));
             Validation.require(
                     !selected.isEmpty(), "the selector matches no cohort of rollout '" + rollout.getName() + "'");
             resolved.addAllCohortIds(Cohorts.toList(selected));
@@ -51,8 +51,9 @@ public final class RollbackScope {
     }
 
     /** Returns the cohorts with robots that keep the model in {@code state}, which has saved {@code request}. */
-    public static BitSet findOmittedCohorts(ControllerState state, RollBack request) {
-        RolloutRecord rollout = Rollouts.getRollout(state, request.getRollout());
+    public static BitSet findOmittedCohorts(ControllerState clusterState, RollBack request) {
+  RolloutRecord rollout = Rollouts.getRollout(clusterState, request.getRollout());
+  ControllerState state = ComponentStates.selectComponent(clusterState, rollout);
         BitSet dependents = Fallbacks.findDependentCohorts(state, rollout.getId());
         if (isWholeRollout(request)) {
             return dependents;

@@ -146,7 +146,7 @@ final class RolloutControl {
         BitSet targets = Rollouts.getTargetCohorts(successor);
         for (int index = 0; index < transaction.getState().getRolloutsCount(); index++) {
             RolloutRecord rollout = transaction.getState().getRollouts(index);
-            BitSet overlap = Rollouts.isActive(rollout)
+            BitSet overlap = Rollouts.isActive(rollout) && ComponentStates.isSelected(transaction.getState(), rollout)
                     ? Cohorts.intersect(Rollouts.getMemberCohorts(rollout), targets)
                     : new BitSet();
             if (!overlap.isEmpty()) {

@@ -77,6 +77,12 @@ public final class Rollouts {
         return rollout.getState() == RolloutRecord.State.RUNNING || rollout.getState() == RolloutRecord.State.PAUSED;
     }
 
+    /** Lists the active rollouts of the selected component. */
+    public static List<RolloutRecord> listSelectedActive(ControllerStateOrBuilder state) {
+        return listActive(state).stream().filter(rollout -> ComponentStates.isSelected(state, rollout)).toList();
+    }
+
+    /** Lists those of all components. */
     public static List<RolloutRecord> listActive(ControllerStateOrBuilder state) {
         return state.getRolloutsList().stream().filter(Rollouts::isActive).toList();
     }
@@ -90,7 +96,7 @@ public final class Rollouts {
         return isActive(rollout) || isWatched(rollout);
     }
 
-    /** Lists the active and the watched rollouts. */
+    /** Lists the active and the watched rollouts of all components. */
     public static List<RolloutRecord> listMonitored(ControllerStateOrBuilder state) {
         return state.getRolloutsList().stream().filter(Rollouts::isMonitored).toList();
     }
@@ -155,7 +161,7 @@ public final class Rollouts {
         }
         BitSet cohortIds = getRevertibleCohorts(state, rollout);
         state.getRolloutsList().stream()
-                .filter(other -> isActive(other) && hasAnyTarget(other, cohortIds))
+                .filter(other -> isActive(other) && ComponentStates.isSelected(state, other) && hasAnyTarget(other, cohortIds))
                 .forEach(active -> cohortIds.andNot(
                         ControllerFeature.WATCHED_OLD_ARMS.isSupportedBy(state)
                                 ? getCandidateCohorts(active)

@@ -27,7 +27,7 @@ public final class StartValidator {
                         || Rollouts.formatId(rollout).equals(name))) {
             throw ApiException.conflict("rollout '" + name + "' already exists");
         }
-        for (RolloutRecord active : Rollouts.listActive(state)) {
+        for (RolloutRecord active : Rollouts.listSelectedActive(state)) {
             BitSet overlap = Cohorts.intersect(Rollouts.getMemberCohorts(active), targets);
             if (!takeOver && !overlap.isEmpty()) {
                 throw ApiException.conflict(
@@ -68,11 +68,11 @@ public final class StartValidator {
                 .toArray();
         if (cohortIds.length > 0) {
             throw ApiException.conflict(
-                    ("%d target cohorts, such as %s, have no known-good model to roll back to; declare the model "
-                                    + "that they run with 'koru model register FILE --name NAME --known-good' or 'koru model baseline MODEL'")
+                    ("%d target cohorts, such as %s, have no known-good model%s to roll back to; declare the model "
+         + "that they run with 'koru model register FILE --name NAME%s --known-good' or 'koru model baseline MODEL'")
                             .formatted(
                                     cohortIds.length,
-                                    Cohorts.formatName(state.getInventory().getTable(), cohortIds[0])));
+                                    Cohorts.formatName(state.getInventory().getTable(), cohortIds[0]), ComponentStates.describeSelection(state), state.getSelectedComponent().isEmpty() ? "" : " --component " + state.getSelectedComponent()));
         }
     }
 

@@ -98,7 +98,7 @@ public record SurvivingState(ControllerState state) {
                 .setFleet(state.getInventory().getTable().toBuilder()
                         .clearRobotNames()
                         .clearRobotCohortIds())
-                .setAssignments(DesiredStates.buildAssignments(state))
+                .setAssignments(DesiredStates.buildViewAssignments(state))
                 .setRollouts(ReturnedRollouts.summarizeSurvivor(state))
                 .setRevocations(RecoveryControl.describeRevocations(state))
                 .build();

@@ -1,4 +1,5 @@
 package dev.koru.controller.state;
+import java.util.function.Consumer;
 
 import dev.koru.api.ApiException;
 import dev.koru.controller.migration.ControllerFeature;
@@ -44,6 +45,18 @@ public final class Transaction {
     /** Returns a view of this transaction whose decisions have other evidence. */
     Transaction withEvidence(List<Evidence> newEvidence) {
         return new Transaction(previousState, state, command, reason, newEvidence);
+    }
+
+    /** Runs {@code action} with {@code component} selected in both states. That creates the component if it does not exist. */
+    void runInComponent(String component, Consumer<Transaction> action) {
+        String selected = state.getSelectedComponent();
+        ComponentStates.switchComponent(state, component);
+        action.accept(new Transaction(ComponentStates.selectComponent(previousState, component), state, command, reason, evidence));
+        ComponentStates.switchComponent(state, selected);
+    }
+
+    void forEachComponent(Consumer<Transaction> action) {
+        ComponentStates.listComponents(state).forEach(component -> runInComponent(component, action));
     }
 
     /** Returns the state before the command. */
