@@ -26,7 +26,9 @@ final class AssignmentChanges {
                 later.addCohortStateIndexes(change.getCohortStateIndexes(index));
             }
         }
-        change.getComponentChangesMap().forEach((component, own) -> later.putComponentAssignments(component, applyChange(getComponent(earlier, component), own)));
+        change.getComponentChangesMap()
+                .forEach((component, own) ->
+                        later.putComponentAssignments(component, applyChange(getComponent(earlier, component), own)));
         return later.build();
     }
 
@@ -51,7 +53,9 @@ final class AssignmentChanges {
                 change.addCohortIds(cohortId).addCohortStateIndexes(index);
             }
         }
-        later.getComponentAssignmentsMap().forEach((component, own) -> change.putComponentChanges(component, computeChange(getComponent(earlier, component), own)));
+        later.getComponentAssignmentsMap()
+                .forEach((component, own) ->
+                        change.putComponentChanges(component, computeChange(getComponent(earlier, component), own)));
         return change.build();
     }
 

@@ -1,9 +1,10 @@
 package dev.koru.cluster;
-import dev.koru.protocol.wire.Assignments;
-import java.util.TreeMap;
-import java.util.SortedMap;
+
 import dev.koru.protocol.Components;
+import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.DesiredState;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The {@link Assignments} of a view are those of "main", and contain those of the other components. */
@@ -23,7 +24,8 @@ public final class ComponentAssignments {
 
     /** The inverse of {@link #splitAssignments}. */
     public static Assignments joinAssignments(SortedMap<String, Assignments> byComponent) {
-        Assignments.Builder joined = byComponent.getOrDefault(Components.MAIN, Assignments.getDefaultInstance()).toBuilder();
+        Assignments.Builder joined =
+                byComponent.getOrDefault(Components.MAIN, Assignments.getDefaultInstance()).toBuilder();
         byComponent.forEach((component, assignments) -> {
             if (!component.equals(Components.MAIN)) {
                 joined.putComponentAssignments(component, assignments);

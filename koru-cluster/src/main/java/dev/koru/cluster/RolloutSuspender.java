@@ -88,7 +88,12 @@ public record RolloutSuspender(Network network, EventLoop eventLoop, Identity op
 
     private SuspendRequest createRequest(SuspendResponse status, SuspendResponse.Rollout target, String reason) {
         RevertOrder.Builder order = RevertOrders.createSuspension(
-                status.getClusterId(), target.getComponent(), target.getDigest(), target.getRolloutId(), reason, status.getGeneration());
+                status.getClusterId(),
+                target.getComponent(),
+                target.getDigest(),
+                target.getRolloutId(),
+                reason,
+                status.getGeneration());
         return SuspendRequest.newBuilder()
                 .addOrders(OrderSignatures.signAsOperator(order, operator))
                 .build();

@@ -1,6 +1,6 @@
 package dev.koru.gateway;
-import dev.koru.cluster.ComponentAssignments;
 
+import dev.koru.cluster.ComponentAssignments;
 import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.DesiredState;

@@ -5,8 +5,6 @@ import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.RevertOrder;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** The desired state of one component, with the unsettled revert orders that cover it. Cohorts share instances. Immutable. */
@@ -17,7 +15,6 @@ final class CohortState {
     private final List<RevertOrder> orders;
     private final List<Long> orderIds;
     private final DesiredState masked;
-
 
     CohortState(DesiredState saved, List<RevertOrder> orders) {
         this.saved = saved;
@@ -58,8 +55,6 @@ final class CohortState {
         return orders;
     }
 
-    
-
     /** Returns the saved state with the models of the orders removed and revoked. Grants and leases follow it. */
     DesiredState getMasked() {
         return masked;
@@ -69,7 +64,6 @@ final class CohortState {
     long getCanaryRolloutId() {
         return masked.hasCandidate() ? masked.getRolloutId() : 0;
     }
-
 
     /** Returns whether a robot that follows {@code earlier} must now leave its model. */
     boolean withdrawsTarget(CohortState earlier) {

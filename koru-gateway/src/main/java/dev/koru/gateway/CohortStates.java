@@ -3,7 +3,6 @@ package dev.koru.gateway;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.StableIds;
 import dev.koru.protocol.wire.Assignments;
-import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.RevertOrder;
 import java.util.ArrayList;
@@ -44,8 +43,6 @@ final class CohortStates {
     CohortState getState(int cohortId) {
         return namedStates.getOrDefault(cohortId, commonStates.get(assignments.getCohortStateIndexes(cohortId)));
     }
-
-    
 
     private List<RevertOrder> filterOrders(Predicate<RevertOrder> filter) {
         return orders.stream().filter(filter).toList();

@@ -1,12 +1,17 @@
 package dev.koru.gateway;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.List;
+
+import dev.koru.protocol.Components;
+import dev.koru.protocol.wire.Acknowledgement;
+import dev.koru.protocol.wire.ComponentState;
+import dev.koru.protocol.wire.DesiredState;
+import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.RevertOrder;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import dev.koru.protocol.wire.Acknowledgement;
-import dev.koru.protocol.Components;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /**
  * The states of the components that one robot is told of, which share its directive. Cohorts share instances, and comparisons are
@@ -44,8 +49,18 @@ final class CombinedState {
         return statesByComponent.getOrDefault(component, CohortState.EMPTY);
     }
 
-    SortedMap<String, CohortState> getStatesByComponent() {
-        return statesByComponent;
+    /** Adds the desired state that {@code conversion} gives for each component. */
+    Directive completeDirective(Directive.Builder directive, Function<CohortState, DesiredState> conversion) {
+        for (Map.Entry<String, CohortState> entry : statesByComponent.entrySet()) {
+            DesiredState desired = conversion.apply(entry.getValue());
+            if (entry.getKey().equals(Components.MAIN)) {
+                directive.setDesired(desired);
+            } else {
+                directive.addComponents(
+                        ComponentState.newBuilder().setComponent(entry.getKey()).setDesired(desired));
+            }
+        }
+        return directive.build();
     }
 
     /** Returns the orders of one message. */

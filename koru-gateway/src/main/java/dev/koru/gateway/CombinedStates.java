@@ -1,16 +1,18 @@
 package dev.koru.gateway;
-import java.util.concurrent.ConcurrentHashMap;
+
 import dev.koru.cluster.ComponentAssignments;
-import java.util.Map;
-import dev.koru.protocol.wire.Assignments;
-import java.util.TreeMap;
 import dev.koru.protocol.Components;
+import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.DesiredState;
-import java.util.List;
-import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.FleetTable;
-import java.util.SortedMap;
+import dev.koru.protocol.wire.RevertOrder;
 import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /** The states of every cohort and component under one view and set of orders. It combines them on demand. Thread-safe. */
 final class CombinedStates {

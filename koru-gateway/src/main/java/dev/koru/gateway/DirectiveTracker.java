@@ -1,13 +1,9 @@
 package dev.koru.gateway;
-import dev.koru.protocol.FeatureLevels;
-import dev.koru.protocol.wire.ComponentState;
-import java.util.Map;
-import dev.koru.protocol.wire.Capability;
-import dev.koru.protocol.wire.Acknowledgement;
-import dev.koru.protocol.Components;
 
+import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.wire.Acknowledgement;
+import dev.koru.protocol.wire.Capability;
 import dev.koru.protocol.wire.ClusterAddresses;
-import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.Hello;
@@ -24,7 +20,7 @@ final class DirectiveTracker {
     private static final int MAX_TRACKED_ORDERS = 256;
 
     private final boolean obeysOrders;
-private final boolean hasComponents;
+    private final boolean hasComponents;
 
     /** The orders that either side has sent. Every directive repeats their settlement, since a robot can reject a stamp. */
     private final List<Long> orderIds = new ArrayList<>();
@@ -41,14 +37,23 @@ private final boolean hasComponents;
     DirectiveTracker(Hello hello, FleetView view, FleetView.Placement robot) {
         obeysOrders = hello.getObeysRevertOrders();
         addressListId = hello.getAddressListId();
-        hasComponents = obeysOrders && hello.getCapabilitiesList().contains(Capability.CAPABILITY_COMPONENTS);
-sentState = view.getCombinedState(robot.cohortId(), hasComponents); previousState = sentState;
+        hasComponents = supportsComponents(hello);
+        sentState = view.getCombinedState(robot.cohortId(), hasComponents);
+        previousState = sentState;
     }
 
-    void setLeaseRolloutIds(Acknowledgement.Builder acknowledgement) { sentState.setLeaseRolloutIds(acknowledgement); }
+    static boolean supportsComponents(Hello hello) {
+        return hello.getObeysRevertOrders() && hello.getCapabilitiesList().contains(Capability.CAPABILITY_COMPONENTS);
+    }
 
-/** Returns the present state of the components that the agent supports. */
-CombinedState getState(FleetView view, FleetView.Placement robot) { return view.getCombinedState(robot.cohortId(), hasComponents); }
+    void setLeaseRolloutIds(Acknowledgement.Builder acknowledgement) {
+        sentState.setLeaseRolloutIds(acknowledgement);
+    }
+
+    /** Returns the present state of the components that the agent supports. */
+    CombinedState getState(FleetView view, FleetView.Placement robot) {
+        return view.getCombinedState(robot.cohortId(), hasComponents);
+    }
 
     void trackOrder(Long orderId) {
         if (!orderIds.contains(orderId)) {
@@ -66,17 +71,11 @@ CombinedState getState(FleetView view, FleetView.Placement robot) { return view.
 
     /** An agent that ignores orders gets the masked state. That keeps its own stamp, so it cannot stop a later rollout. */
     Directive createDirective(FleetView view, FleetView.Placement robot) {
-        Directive.Builder directive = view.beginDirective(robot.cohortId());
-  for (Map.Entry<String, CohortState> entry : getState(view, robot).getStatesByComponent().entrySet()) {
-    CohortState state = entry.getValue();
-    DesiredState desired = RevocationExemptions.applyToRobot(obeysOrders ? state.getSaved() : state.getMasked(), robot.robotId());
-    if (entry.getKey().equals(Components.MAIN)) {
-      directive.setDesired(desired);
-    } else {
-      directive.addComponents(ComponentState.newBuilder().setComponent(entry.getKey()).setDesired(desired));
-    }
-  }
-  return directive.build();
+        return getState(view, robot)
+                .completeDirective(
+                        view.beginDirective(robot.cohortId()),
+                        state -> RevocationExemptions.applyToRobot(
+                                obeysOrders ? state.getSaved() : state.getMasked(), robot.robotId()));
     }
 
     /**
@@ -99,13 +98,15 @@ CombinedState getState(FleetView view, FleetView.Placement robot) { return view.
     /** Returns the current update, and records it as sent. */
     DirectiveUpdate.Builder takeUpdate(FleetView view, FleetView.Placement robot) {
         Directive directive = createDirective(view, robot);
-  boolean isSameList = directive.getCohortId() == sentDirective.getCohortId() && directive.getStamp().getGeneration() == sentDirective.getStamp().getGeneration();
-  DirectiveUpdate.Builder update = DirectiveUpdate.newBuilder().setDirective(isSameList ? SentRevocations.omitSent(directive, sentState) : directive);
-  sentDirective = directive;
-  sentState = getState(view, robot);
-  if (hasComponents && FeatureLevels.supportsComponents(view.getClusterView().settings())) {
-    update.addCapabilities(Capability.CAPABILITY_COMPONENTS);
-  }
+
+        DirectiveUpdate.Builder update =
+                DirectiveUpdate.newBuilder().setDirective(SentRevocations.omitSent(directive, sentDirective));
+        sentDirective = directive;
+        sentState = getState(view, robot);
+        if (hasComponents
+                && FeatureLevels.supportsComponents(view.getClusterView().settings())) {
+            update.addCapabilities(Capability.CAPABILITY_COMPONENTS);
+        }
         if (!obeysOrders) {
             return update;
         }

@@ -1,7 +1,7 @@
 package dev.koru.gateway;
-import dev.koru.protocol.Components;
 
 import dev.koru.cluster.ClusterView;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.StableIds;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.report.RobotLimits;
@@ -254,13 +254,12 @@ final class FleetView {
     }
 
     /** The result lacks the desired states. */
-Directive.Builder beginDirective(int cohortId) {
+    Directive.Builder beginDirective(int cohortId) {
         ClusterSettings settings = clusterView.settings();
         FleetTable.Cohort cohort = clusterView.fleet().getCohorts(cohortId);
         return Directive.newBuilder()
                 .setClusterId(settings.getClusterId())
                 .setStamp(clusterView.stamp())
-                
                 .setStableSiteId(StableIds.getStableSiteId(clusterView.fleet(), cohort.getSiteId()))
                 .setCohortId(cohortId)
                 .setSiteName(clusterView.fleet().getSites(cohort.getSiteId()).getNameBytes())

@@ -1,9 +1,7 @@
 package dev.koru.gateway;
-import dev.koru.protocol.report.HealthReport;
-import dev.koru.protocol.Components;
-import java.util.List;
-import java.util.TreeMap;
 
+import dev.koru.protocol.Components;
+import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.ConfirmationResponse;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.GatewayMessage;
@@ -12,7 +10,9 @@ import dev.koru.protocol.wire.GrantRefusal;
 import dev.koru.protocol.wire.GrantRequest;
 import dev.koru.runtime.EventLoop;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Holds the latest grant request of each session and component of a shard until a round that began after it is confirmed. */
 final class GrantIssuer {
@@ -31,8 +31,11 @@ final class GrantIssuer {
 
     void addRequest(RobotSession session, GrantRequest request) {
         Map<String, WaitingRequest> byComponent = requests.computeIfAbsent(session, absent -> new TreeMap<>());
-byComponent.put(request.getComponent(), new WaitingRequest(request, services.confirmer().takeTicket()));
-HealthReport.checkRange("the number of components with a grant request", byComponent.size(), Components.MAX_COUNT);
+        byComponent.put(
+                request.getComponent(),
+                new WaitingRequest(request, services.confirmer().takeTicket()));
+        HealthReport.checkRange(
+                "the number of components with a grant request", byComponent.size(), Components.MAX_COUNT);
         services.confirmer().requestRound();
     }
 
@@ -43,21 +46,26 @@ HealthReport.checkRange("the number of components with a grant request", byCompo
     void answerRequests(ConfirmationResponse confirmation, FleetView view) {
         for (var iterator = requests.entrySet().iterator(); iterator.hasNext(); ) {
             var entry = iterator.next();
-   RobotSession session = entry.getKey();
-   for (WaitingRequest waiting : List.copyOf(entry.getValue().values())) {
-   if (waiting.ticket <= confirmation.getRequestId() && session.isOpen()) {
-    // A grant must not overtake an order.
-    session.sendOutdatedDirective();
-    session.send(createAnswer(session, waiting.request, view, confirmation));
-    entry.getValue().remove(waiting.request.getComponent());
-   }}
-   if (entry.getValue().isEmpty()) { iterator.remove(); }
+            RobotSession session = entry.getKey();
+            for (WaitingRequest waiting : List.copyOf(entry.getValue().values())) {
+                if (waiting.ticket <= confirmation.getRequestId() && session.isOpen()) {
+                    // A grant must not overtake an order.
+                    session.sendOutdatedDirective();
+                    session.send(createAnswer(session, waiting.request, view, confirmation));
+                    entry.getValue().remove(waiting.request.getComponent());
+                }
+            }
+            if (entry.getValue().isEmpty()) {
+                iterator.remove();
+            }
         }
     }
 
     void refuseRequests() {
-        requests.forEach((session, byComponent) -> byComponent.values().forEach(waiting ->
-    session.send(createRefusal(waiting.request, GrantRefusal.Reason.REASON_NO_MAJORITY))));
+        requests.forEach((session, byComponent) -> byComponent
+                .values()
+                .forEach(waiting ->
+                        session.send(createRefusal(waiting.request, GrantRefusal.Reason.REASON_NO_MAJORITY))));
         requests.clear();
     }
 
@@ -87,7 +95,8 @@ HealthReport.checkRange("the number of components with a grant request", byCompo
         return GatewayMessage.newBuilder()
                 .setGrant(Grant.newBuilder()
                         .setNonce(request.getNonce())
-                        .setDigest(digest).setComponent(request.getComponent())
+                        .setDigest(digest)
+                        .setComponent(request.getComponent())
                         .setDirective(session.createDirective()))
                 .build();
     }

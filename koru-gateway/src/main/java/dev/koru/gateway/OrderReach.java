@@ -42,7 +42,8 @@ final class OrderReach {
             return holderIds.length > 0
                     && IntStream.of(holderIds)
                             .filter(connectedCohortIds::get)
-                            .mapToObj(cohortId -> view.getState(cohortId, order.getComponent()).getSaved())
+                            .mapToObj(cohortId -> view.getState(cohortId, order.getComponent())
+                                    .getSaved())
                             .noneMatch(desired ->
                                     CohortState.getTargetDigest(desired).isEmpty()
                                             || CohortState.matchesState(order, desired));
@@ -54,7 +55,8 @@ final class OrderReach {
         FleetTable fleet = view.getClusterView().fleet();
         return IntStream.range(0, fleet.getCohortsCount())
                 .filter(cohortId -> {
-                    DesiredState desired = view.getState(cohortId, order.getComponent()).getSaved();
+                    DesiredState desired =
+                            view.getState(cohortId, order.getComponent()).getSaved();
                     String digest = CohortState.getTargetDigest(desired);
                     // The robots of a cohort without a model may run any.
                     return (digest.isEmpty() || digest.equals(order.getDigest()))

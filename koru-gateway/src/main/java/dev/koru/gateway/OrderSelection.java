@@ -1,15 +1,13 @@
 package dev.koru.gateway;
-import java.util.Collection;
 
-import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.RevertOrder;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Chooses the unsettled orders of one message. Nothing settles without a majority, so no order that has an effect may wait
@@ -28,28 +26,35 @@ final class OrderSelection {
         Set<List<?>> scopes = new HashSet<>();
         return orders.stream()
                 .filter(order -> scopes.add(List.of(
-                        order.getComponent(), order.getDigest(), order.getRolloutId(), order.getStableCohortIdsList(), order.getRequest())))
+                        order.getComponent(),
+                        order.getDigest(),
+                        order.getRolloutId(),
+                        order.getStableCohortIdsList(),
+                        order.getRequest())))
                 .map(order -> order.toBuilder().clearCommand().build())
                 .toList();
     }
 
     /** Prefers one order for each model of a cohort's {@code states}, and then the newest of each component in turn. */
- static List<RevertOrder> selectForCohort(Collection<CohortState> states) {
-  List<RevertOrder> orders = new ArrayList<>();
-  List<RevertOrder> ranking = new ArrayList<>();
-  Set<String> digests = new HashSet<>();
-  for (CohortState state : states) {
-    orders.addAll(state.getOrders());
-    state.getOrders().stream().filter(order -> CohortState.matchesState(order, state.getSaved()) && digests.add(order.getDigest())).forEach(ranking::add);
-  }
-  for (int offset = 1; offset <= Math.min(orders.size(), MAX_ORDERS_PER_MESSAGE); offset++) {
-    for (CohortState state : states) {
-      if (offset <= state.getOrders().size()) {
-        ranking.add(state.getOrders().get(state.getOrders().size() - offset));
-      }
-    }
-  }
-  return selectOrders(orders, ranking);
+    static List<RevertOrder> selectForCohort(Collection<CohortState> states) {
+        List<RevertOrder> orders = new ArrayList<>();
+        List<RevertOrder> ranking = new ArrayList<>();
+        Set<String> digests = new HashSet<>();
+        for (CohortState state : states) {
+            orders.addAll(state.getOrders());
+            state.getOrders().stream()
+                    .filter(order ->
+                            CohortState.matchesState(order, state.getSaved()) && digests.add(order.getDigest()))
+                    .forEach(ranking::add);
+        }
+        for (int offset = 1; offset <= Math.min(orders.size(), MAX_ORDERS_PER_MESSAGE); offset++) {
+            for (CohortState state : states) {
+                if (offset <= state.getOrders().size()) {
+                    ranking.add(state.getOrders().get(state.getOrders().size() - offset));
+                }
+            }
+        }
+        return selectOrders(orders, ranking);
     }
 
     /** Half of a full message is the newest orders. The rest is random, so that repeated messages deliver every order. */

@@ -17,10 +17,12 @@ final class PromotionRelay {
     private static final int MAX_REPORTS_PER_REQUEST = 4096;
 
     private record Key(int stableCohortId, String component) {
- Key(PromotionReport report) { this(report.getStableCohortId(), report.getComponent()); }
-}
+        Key(PromotionReport report) {
+            this(report.getStableCohortId(), report.getComponent());
+        }
+    }
 
-private final EventLoop eventLoop;
+    private final EventLoop eventLoop;
     private final Consumer<ControllerRequest> controllers;
     private final Map<Key, PromotionReport> reports = new LinkedHashMap<>();
 
@@ -31,7 +33,8 @@ private final EventLoop eventLoop;
 
     /** Keeps the report with the highest stamp of each cohort and component. Thread-safe. */
     void addReport(PromotionReport report) {
-        eventLoop.execute(() -> reports.merge(new Key(report),
+        eventLoop.execute(() -> reports.merge(
+                new Key(report),
                 report,
                 (kept, added) -> Stamps.isOlder(kept.getStamp(), added.getStamp()) ? added : kept));
     }

@@ -35,13 +35,15 @@ final class RefusedRobots {
         if (cohortId.isEmpty() || view.isOlderThan(highestStamp)) {
             return Optional.empty();
         }
-        CohortState state = view.getState(cohortId.getAsInt());
+        CombinedState state = view.getCombinedState(cohortId.getAsInt(), DirectiveTracker.supportsComponents(hello));
         if (!Stamps.isOlder(highestStamp, view.getStatesStamp())
                 && state.getOrders().isEmpty()) {
             return Optional.empty();
         }
-        DesiredState desired = RevocationExemptions.applyToRobot(state.getMasked(), view.findRobotId(robotName));
-        return Optional.of(view.createDirective(cohortId.getAsInt(), selectRevocations(desired)));
+        int robotId = view.findRobotId(robotName);
+        return Optional.of(state.completeDirective(
+                view.beginDirective(cohortId.getAsInt()),
+                own -> selectRevocations(RevocationExemptions.applyToRobot(own.getMasked(), robotId))));
     }
 
     private static DesiredState selectRevocations(DesiredState desired) {

@@ -1,9 +1,6 @@
 package dev.koru.gateway;
-import java.util.Set;
-import java.util.HashSet;
-import dev.koru.protocol.Components;
-import dev.koru.protocol.wire.RobotStatus;
 
+import dev.koru.protocol.Components;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.StableIds;
 import dev.koru.protocol.report.BlockTotals;
@@ -20,11 +17,14 @@ import dev.koru.protocol.wire.Hello;
 import dev.koru.protocol.wire.PromotionReport;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.SequenceRange;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.runtime.Connection;
 import dev.koru.runtime.EventLoop;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An admitted robot: its directive, and the heartbeats of its connection. Runs on its shard's event loop. */
@@ -57,7 +57,7 @@ final class RobotSession {
     private boolean directiveOutdated;
     private boolean sentDegraded;
     /** The components for which the robot has reported no known-good model. */
-private Set<String> outOfServiceComponents = Set.of();
+    private Set<String> outOfServiceComponents = Set.of();
     /** The robot's highest stamp, while this gateway is behind it. */
     private @Nullable Stamp awaitedStamp;
 
@@ -107,10 +107,14 @@ private Set<String> outOfServiceComponents = Set.of();
     }
 
     /** Returns whether the robot has reported that it has no known-good model of {@code component}. */
-boolean isOutOfService(String component) { return outOfServiceComponents.contains(component); }
+    boolean isOutOfService(String component) {
+        return outOfServiceComponents.contains(component);
+    }
 
-/** Returns {@link CohortState#EMPTY} if the view or the agent lacks {@code component}. */
-CohortState getState(FleetView view, String component) { return directives.getState(view, placement).getState(component); }
+    /** Returns {@link CohortState#EMPTY} if the view or the agent lacks {@code component}. */
+    CohortState getState(FleetView view, String component) {
+        return directives.getState(view, placement).getState(component);
+    }
 
     CounterForwarder getCounters() {
         return forwarder.getCounters();
@@ -152,7 +156,9 @@ CohortState getState(FleetView view, String component) { return directives.getSt
             forwarder = new ReportForwarder(this, shard, placement, hello.getBootId());
         }
         acceptPromotion(hello.getPromotion(), hello.getHighestStamp());
-hello.getComponentPromotionsList().stream().limit(Components.MAX_COUNT).forEach(promotion -> acceptPromotion(promotion, hello.getHighestStamp()));
+        hello.getComponentPromotionsList().stream()
+                .limit(Components.MAX_COUNT)
+                .forEach(promotion -> acceptPromotion(promotion, hello.getHighestStamp()));
         acceptOrders(hello.getHeldOrdersList());
         awaitedStamp = shard.getView().isOlderThan(hello.getHighestStamp()) ? hello.getHighestStamp() : null;
         // The Hello that makes a connection the standby follows one that has already reserved a slot.
@@ -195,13 +201,19 @@ hello.getComponentPromotionsList().stream().limit(Components.MAX_COUNT).forEach(
     }
 
     private static Set<String> findComponentsWithoutModel(RobotStatus status) {
-  Set<String> components = new HashSet<>();
-  if (status.getKnownGoodModelId() == 0) { components.add(Components.MAIN); }
-  status.getComponentStatusesMap().forEach((component, own) -> { if (own.getKnownGoodModelId() == 0) { components.add(component); } });
-  return Set.copyOf(components);
-}
+        Set<String> components = new HashSet<>();
+        if (status.getKnownGoodModelId() == 0) {
+            components.add(Components.MAIN);
+        }
+        status.getComponentStatusesMap().forEach((component, own) -> {
+            if (own.getKnownGoodModelId() == 0) {
+                components.add(component);
+            }
+        });
+        return Set.copyOf(components);
+    }
 
-/** Closes the connection of a robot that was removed, revoked or moved to another site. */
+    /** Closes the connection of a robot that was removed, revoked or moved to another site. */
     void refreshPlacement() {
         FleetView.Placement current = shard.getView().findRobot(getRobotName()).orElse(null);
         if (current == null || current.siteId() != placement.siteId() || current.robotId() != placement.robotId()) {
@@ -276,14 +288,13 @@ hello.getComponentPromotionsList().stream().limit(Components.MAX_COUNT).forEach(
                 .drainAcknowledgement(nowMillis)
                 .setLeaseNonce(forwarder.getLease().takeRenewal(shard.getConfirmedRound()))
                 .setSessionMillis(decoder.getSessionMillis(nowMillis))
-                
                 .setSummaryPeriodMillis(shard.getView().getSummaryPeriodMillis())
                 .setHealthySeconds((int) (getHealthyMillis(nowMillis) / 1000))
                 .setPing(ping)
                 .setDegradationReason(reason)
                 .setDegraded(sentDegraded);
         directives.setLeaseRolloutIds(acknowledgement);
-if (countsActivations && !standby) {
+        if (countsActivations && !standby) {
             getCounters().completeAcknowledgement(acknowledgement);
         }
         GatewayMessage message = GatewayMessage.newBuilder()
@@ -374,7 +385,8 @@ if (countsActivations && !standby) {
 
     /** Passes on a promotion that a restore may have lost. A robot can report only that of its own cohort. */
     private void acceptPromotion(PromotionReport reported, Stamp stamp) {
-  if (reported.getRolloutId() != 0 && shard.getView().hasComponent(reported.getComponent())
+        if (reported.getRolloutId() != 0
+                && shard.getView().hasComponent(reported.getComponent())
                 && ModelDigests.isValid(reported.getDigest())
                 && stamp.getGeneration() < shard.getView().getGeneration()
                 && reported.getStableCohortId()
@@ -386,7 +398,8 @@ if (countsActivations && !standby) {
                     .getPromotions()
                     .addReport(PromotionReport.newBuilder()
                             .setStableCohortId(reported.getStableCohortId())
-                            .setComponent(reported.getComponent()).setDigest(reported.getDigest())
+                            .setComponent(reported.getComponent())
+                            .setDigest(reported.getDigest())
                             .setRolloutId(reported.getRolloutId())
                             .setStamp(Stamp.newBuilder()
                                     .setGeneration(stamp.getGeneration())

@@ -1,7 +1,7 @@
 package dev.koru.gateway;
-import dev.koru.cluster.ComponentAssignments;
 
 import dev.koru.cluster.ClusterView;
+import dev.koru.cluster.ComponentAssignments;
 import dev.koru.cluster.NodeContext;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.RevertOrders;
@@ -55,9 +55,10 @@ record SuspendService(NodeContext context, ViewKeeper keeper, OrderRelay relay, 
                             + RevertOrders.MAX_ORDER_BYTES + " bytes"));
         }
         if (newOrders.stream().anyMatch(this::hasWrongComponent)) {
-  return CompletableFuture.completedFuture(createResponse("this koru command predates components, and cannot suspend a rollout of one; upgrade it"));
-}
-if (!newOrders.isEmpty()) {
+            return CompletableFuture.completedFuture(createResponse(
+                    "this koru command predates components, and cannot suspend a rollout of one; upgrade it"));
+        }
+        if (!newOrders.isEmpty()) {
             newOrders.forEach(relay::acceptOrder);
             relay.sendToGateways();
         }
@@ -66,10 +67,12 @@ if (!newOrders.isEmpty()) {
     }
 
     private boolean hasWrongComponent(RevertOrder order) {
- return keeper.getView().getClusterView().rollouts().getRolloutsList().stream().anyMatch(rollout -> rollout.getRolloutId() == order.getRolloutId() && !rollout.getComponent().equals(order.getComponent()));
-}
+        return keeper.getView().getClusterView().rollouts().getRolloutsList().stream()
+                .anyMatch(rollout -> rollout.getRolloutId() == order.getRolloutId()
+                        && !rollout.getComponent().equals(order.getComponent()));
+    }
 
-/** A rollout's model can have any role, since a later rollout or a probe can take its place in every cohort. */
+    /** A rollout's model can have any role, since a later rollout or a probe can take its place in every cohort. */
     private List<SuspendResponse.Rollout> listRollouts() {
         ClusterView view = keeper.getView().getClusterView();
         Map<Long, String> digestsByModelId = new HashMap<>();
@@ -79,7 +82,8 @@ if (!newOrders.isEmpty()) {
         return view.rollouts().getRolloutsList().stream()
                 .map(rollout -> SuspendResponse.Rollout.newBuilder()
                         .setRolloutId(rollout.getRolloutId())
-                        .setName(rollout.getName()).setComponent(rollout.getComponent())
+                        .setName(rollout.getName())
+                        .setComponent(rollout.getComponent())
                         .setDigest(digestsByModelId.getOrDefault(rollout.getCandidateModelId(), rollout.getDigest()))
                         .build())
                 .filter(rollout -> !rollout.getDigest().isEmpty())

@@ -72,7 +72,8 @@ public final class RevertOrders {
     public static RevertOrder.Builder createSuspension(
             String clusterId, String component, String digest, long rolloutId, String reason, long generation) {
         RevertOrder.Builder order = RevertOrder.newBuilder()
-                .setClusterId(clusterId).setComponent(component)
+                .setClusterId(clusterId)
+                .setComponent(component)
                 .setDigest(digest)
                 .setRolloutId(rolloutId)
                 .setReason(reason);

@@ -1,11 +1,11 @@
 package dev.koru.controller.gate;
-import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.controller.proto.ChangeRollout;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.replica.Replica;
 import dev.koru.controller.state.Commands;
+import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.Lineages;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredDocuments;
@@ -48,7 +48,8 @@ public final class FreezeDriver {
             return;
         }
         ControllerState state = replica.getState();
-        Set<Long> promotingIds = ComponentStates.selectEach(state).stream().flatMap(scoped -> scoped.getLineages().getLineagesList().stream())
+        Set<Long> promotingIds = ComponentStates.selectEach(state).stream()
+                .flatMap(scoped -> scoped.getLineages().getLineagesList().stream())
                 .map(Lineages::getPromotingRolloutId)
                 .collect(Collectors.toSet());
         state.getRolloutsList().stream()

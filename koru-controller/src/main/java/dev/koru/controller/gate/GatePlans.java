@@ -1,5 +1,4 @@
 package dev.koru.controller.gate;
-import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.rollout.RolloutSpec;
@@ -7,6 +6,7 @@ import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.Metrics;
 import dev.koru.count.history.FleetHistory;
 import dev.koru.gate.design.GateCohort;

@@ -1,5 +1,4 @@
 package dev.koru.controller.gate;
-import dev.koru.controller.state.ComponentStates;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.api.ApiException;
@@ -11,6 +10,7 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StartRollout;
 import dev.koru.controller.proto.StepRollout;
 import dev.koru.controller.replica.Replica;
+import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.count.FleetCounts;
 import dev.koru.count.proto.CountUpdate;
@@ -140,7 +140,8 @@ public final class GateRunner {
                 () -> {
                     inputs.delegation().beginStageStart();
                     adoptState(state);
-                    try (RolloutGate gate = new RolloutGate(inputs, ComponentStates.selectComponent(state, rollout), rollout)) {
+                    try (RolloutGate gate =
+                            new RolloutGate(inputs, ComponentStates.selectComponent(state, rollout), rollout)) {
                         return StartRollout.newBuilder()
                                 .setFirstStep(inputs.clock().addRecord(gate.drawFirstStage()))
                                 .setRollout(rollout.toBuilder()
@@ -189,9 +190,9 @@ public final class GateRunner {
             RolloutDriver driver = drivers.get(rollout.getId());
             stageAdopted |= driver == null || driver.getStageIndex() != rollout.getStageIndex();
             ControllerState scoped = ComponentStates.selectComponent(state, rollout);
-     drivers.computeIfAbsent(
-       rollout.getId(), id -> new RolloutDriver(inputs, new RolloutGate(inputs, scoped, rollout)))
-     .onState(scoped, rollout);
+            drivers.computeIfAbsent(
+                            rollout.getId(), id -> new RolloutDriver(inputs, new RolloutGate(inputs, scoped, rollout)))
+                    .onState(scoped, rollout);
             warmUp.startOnce(state, rollout, inputs.clock());
         }
     }

@@ -1,9 +1,9 @@
 package dev.koru.controller.model;
-import dev.koru.cluster.ComponentAssignments;
 
 import com.google.protobuf.ByteString;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
+import dev.koru.cluster.ComponentAssignments;
 import dev.koru.controller.peer.Futures;
 import dev.koru.controller.peer.NodeCaller;
 import dev.koru.controller.proto.ControllerState;
@@ -106,7 +106,8 @@ public final class ModelCopies {
     /** Finds the copies that the controllers lack. Only those among {@code incompleteNames} are expected to lack any. */
     public CompletableFuture<MissingCopies> findMissingCopies(
             ControllerState state, List<String> controllerNames, List<String> incompleteNames) {
-        List<ModelManifest> assignedModels = ComponentAssignments.streamStates(DesiredStates.buildViewAssignments(state))
+        List<ModelManifest> assignedModels = ComponentAssignments.streamStates(
+                        DesiredStates.buildViewAssignments(state))
                 .flatMap(desired -> Stream.of(desired.getKnownGood(), desired.getCandidate()))
                 .filter(model -> !model.getDigest().isEmpty())
                 .distinct()

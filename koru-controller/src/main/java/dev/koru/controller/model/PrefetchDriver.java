@@ -1,11 +1,11 @@
 package dev.koru.controller.model;
-import dev.koru.controller.state.ComponentStates;
-import dev.koru.controller.proto.ControllerState;
 
 import dev.koru.controller.proto.ChangePrefetches;
+import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.PrefetchRecord;
 import dev.koru.controller.replica.Replica;
 import dev.koru.controller.state.Commands;
+import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.Prefetches;
 import dev.koru.runtime.Environment;
 import java.time.Duration;

@@ -1,5 +1,4 @@
 package dev.koru.controller.policy;
-import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.policy.Policy;
@@ -10,6 +9,7 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.controller.state.AccessControl;
 import dev.koru.controller.state.AuditLog;
+import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.SigningKeys;
@@ -40,7 +40,8 @@ public final class Policies {
     }
 
     /** Throws {@link ApiException} if the actor of {@code command} may not issue it. The gate has no token and no limits. */
-    public static void checkCommand(ControllerState clusterState, Command command) { ControllerState state = ComponentStates.selectByCommand(clusterState, command);
+    public static void checkCommand(ControllerState clusterState, Command command) {
+        ControllerState state = ComponentStates.selectByCommand(clusterState, command);
         try {
             AccessControl.findToken(state, command.getOrigin().getActor()).ifPresent(token -> {
                 TokenScope.checkCommand(state, token, command);

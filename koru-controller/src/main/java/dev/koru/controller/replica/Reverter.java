@@ -1,5 +1,4 @@
 package dev.koru.controller.replica;
-import dev.koru.controller.state.ComponentStates;
 
 import com.google.protobuf.ByteString;
 import dev.koru.api.ApiException;
@@ -12,6 +11,7 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Origin;
 import dev.koru.controller.state.AuditLog;
 import dev.koru.controller.state.Commands;
+import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.Enrollments;
 import dev.koru.controller.state.OrderBuilder;
 import dev.koru.controller.state.OrderControl;
@@ -214,7 +214,9 @@ public final class Reverter {
                                 pending,
                                 () -> OrderBuilder.describeOmissions(ordered, command, order),
                                 () -> OrderBuilder.lacksEnrolledRobots(published, command)
-                                        && Enrollments.excludesModel(ComponentStates.selectComponent(published, order.getComponent()), order.getDigest()))));
+                                        && Enrollments.excludesModel(
+                                                ComponentStates.selectComponent(published, order.getComponent()),
+                                                order.getDigest()))));
     }
 
     /** Sends an order that exceeds the size limit in parts, and returns the last. A leader saves the request sooner. */

@@ -1,14 +1,12 @@
 package dev.koru.controller.service;
-import dev.koru.protocol.wire.Assignments;
-import java.util.SortedMap;
-import dev.koru.cluster.ComponentAssignments;
-import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.cluster.ClusterView;
+import dev.koru.cluster.ComponentAssignments;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.DesiredStates;
 import dev.koru.controller.state.FormerCohorts;
 import dev.koru.controller.state.Metrics;
@@ -19,10 +17,12 @@ import dev.koru.controller.state.Rollouts;
 import dev.koru.count.CriticalMetrics;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.CriticalMetric;
 import dev.koru.protocol.wire.MonitoredRollouts;
 import dev.koru.protocol.wire.RetiredRobots;
 import java.util.List;
+import java.util.SortedMap;
 
 /** Derives views from successive states. An unchanged section keeps its instance. Not thread-safe. */
 final class ViewBuilder {
@@ -35,21 +35,21 @@ final class ViewBuilder {
                 && state.getStamp().getGeneration() == previousState.getStamp().getGeneration()
                 && state.getSettings().getFeatureLevel()
                         == previousState.getSettings().getFeatureLevel()
-                && state.getLineages().equals(previousState.getLineages()) && state.getOtherComponentsMap().equals(previousState.getOtherComponentsMap());
+                && state.getLineages().equals(previousState.getLineages())
+                && state.getOtherComponentsMap().equals(previousState.getOtherComponentsMap());
         boolean sameInventory = state.getInventory().equals(previousState.getInventory());
         boolean sameAssignments = unchanged
                 && sameInventory
                 && state.getPrefetchesList().equals(previousState.getPrefetchesList())
-                && ((state.getPrefetchesCount() == 0 && state.getOtherComponentsCount() == 0) || state.getModelsList().equals(previousState.getModelsList()));
+                && ((state.getPrefetchesCount() == 0 && state.getOtherComponentsCount() == 0)
+                        || state.getModelsList().equals(previousState.getModelsList()));
         previousState = state;
         view = new ClusterView(
                 state.getStamp(),
                 state.getSettings(),
                 state.getTopology(),
                 state.getInventory().getTable(),
-                sameAssignments
-                        ? view.assignments()
-                        : buildAssignments(state),
+                sameAssignments ? view.assignments() : buildAssignments(state),
                 unchanged ? view.rollouts() : buildMonitoredRollouts(state),
                 RecoveryControl.describeRevocations(state),
                 sameInventory ? view.retiredRobots() : listRetiredRobots(state.getInventory()),
@@ -58,8 +58,10 @@ final class ViewBuilder {
     }
 
     private static Assignments buildAssignments(ControllerState state) {
-        SortedMap<String, Assignments> byComponent = ComponentAssignments.splitAssignments(DesiredStates.buildViewAssignments(state));
-        byComponent.replaceAll((component, assignments) -> FormerCohorts.addRevocations(ComponentStates.selectComponent(state, component), assignments));
+        SortedMap<String, Assignments> byComponent =
+                ComponentAssignments.splitAssignments(DesiredStates.buildViewAssignments(state));
+        byComponent.replaceAll((component, assignments) ->
+                FormerCohorts.addRevocations(ComponentStates.selectComponent(state, component), assignments));
         return ComponentAssignments.joinAssignments(byComponent);
     }
 
@@ -78,7 +80,8 @@ final class ViewBuilder {
         MonitoredRollouts.Builder rollouts = MonitoredRollouts.newBuilder();
         for (RolloutRecord rollout : Rollouts.listMonitored(state)) {
             rollouts.addRollouts(ReturnedRollouts.summarizeRollout(state, rollout)
-                    .setName(rollout.getName()).setComponent(rollout.getModel().getComponent())
+                    .setName(rollout.getName())
+                    .setComponent(rollout.getModel().getComponent())
                     .setCandidateModelId(
                             ModelDigests.toModelId(rollout.getModel().getDigest()))
                     .setStageIndex(rollout.getStageIndex())

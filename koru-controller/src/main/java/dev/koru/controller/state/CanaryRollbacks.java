@@ -1,7 +1,6 @@
 package dev.koru.controller.state;
-import dev.koru.cluster.ComponentAssignments;
-import java.util.SortedMap;
 
+import dev.koru.cluster.ComponentAssignments;
 import dev.koru.cluster.RecoveredRevocations;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Lineage;
@@ -16,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.stream.Stream;
 
 /**
@@ -70,9 +70,13 @@ public final class CanaryRollbacks {
             return view;
         }
         SortedMap<String, Assignments> byComponent = ComponentAssignments.splitAssignments(view.getAssignments());
-        byComponent.replaceAll((component, assignments) -> extendAssignments(ComponentStates.selectComponent(state, component), view.toBuilder().setAssignments(assignments).build()));
+        byComponent.replaceAll((component, assignments) -> extendAssignments(
+                ComponentStates.selectComponent(state, component),
+                view.toBuilder().setAssignments(assignments).build()));
         Assignments extended = ComponentAssignments.joinAssignments(byComponent);
-        return extended.equals(view.getAssignments()) ? view : view.toBuilder().setAssignments(extended).build();
+        return extended.equals(view.getAssignments())
+                ? view
+                : view.toBuilder().setAssignments(extended).build();
     }
 
     private static Assignments extendAssignments(ControllerState state, ViewUpdate view) {

@@ -56,7 +56,9 @@ final class CohortInheritance {
     static void assignLineages(ControllerState.Builder state, Inventory previous) {
         BitSet cohortIds = Cohorts.subtract(Cohorts.findOccupied(state.getInventory()), Cohorts.findOccupied(previous));
         cohortIds.set(previous.getCohortRobotCountsCount(), state.getInventory().getCohortRobotCountsCount());
-        Rollouts.listMonitored(state).stream().filter(rollout -> ComponentStates.isSelected(state, rollout)).forEach(rollout -> cohortIds.andNot(
+        Rollouts.listMonitored(state).stream()
+                .filter(rollout -> ComponentStates.isSelected(state, rollout))
+                .forEach(rollout -> cohortIds.andNot(
                         Rollouts.isActive(rollout)
                                 ? Rollouts.getMemberCohorts(rollout)
                                 : Rollouts.getCohortsWithArms(rollout)));

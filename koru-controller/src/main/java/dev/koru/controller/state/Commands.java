@@ -56,7 +56,8 @@ public final class Commands {
             return state;
         }
         ControllerState after = ComponentStates.selectComponent(
-                applyToComponent(ComponentStates.selectByCommand(state, command), command), state.getSelectedComponent());
+                applyToComponent(ComponentStates.selectByCommand(state, command), command),
+                state.getSelectedComponent());
         return command.hasDeleteModel() ? ComponentStates.removeUnusedComponents(after) : after;
     }
 
@@ -134,7 +135,8 @@ public final class Commands {
             case RECORD_PARTITION_RECOVERY ->
                 PartitionRecoveries.recordRecovery(transaction, command.getRecordPartitionRecovery());
             case RECORD_PROMOTIONS ->
-                transaction.forEachComponent(scoped -> ReportedPromotions.recordReports(scoped.getState(), command.getRecordPromotions()));
+                transaction.forEachComponent(
+                        scoped -> ReportedPromotions.recordReports(scoped.getState(), command.getRecordPromotions()));
             case BODY_NOT_SET -> {}
         }
     }

@@ -1,24 +1,25 @@
 package dev.koru.controller.state;
-import java.util.HashSet;
+
 import dev.koru.api.ApiException;
-import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.api.Validation;
-import dev.koru.protocol.Components;
-import java.util.Collections;
-import dev.koru.controller.proto.ComponentRecord;
-import dev.koru.controller.proto.RolloutRecordOrBuilder;
-import java.util.Set;
-import java.util.List;
-import dev.koru.protocol.wire.RevertOrder;
-import dev.koru.controller.proto.LineageTable;
-import java.util.HexFormat;
-import java.util.Optional;
-import dev.koru.controller.proto.ControllerState;
-import dev.koru.controller.proto.Lineage;
-import dev.koru.controller.proto.Command;
-import java.util.stream.Stream;
 import dev.koru.controller.proto.ChangePrefetches;
+import dev.koru.controller.proto.Command;
+import dev.koru.controller.proto.ComponentRecord;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.ControllerStateOrBuilder;
+import dev.koru.controller.proto.Lineage;
+import dev.koru.controller.proto.LineageTable;
+import dev.koru.controller.proto.RolloutRecordOrBuilder;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.wire.RevertOrder;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Instantiates the single-model rules per component. The fields of a {@link ControllerState} that {@link ComponentRecord} repeats
@@ -72,14 +73,13 @@ public final class ComponentStates {
 
     /** Selects the component of a model. Throws {@link ApiException} if that is not registered. */
     public static ControllerState selectByModel(ControllerState state, String nameOrDigest) {
-        return selectComponent(state, Models.getModel(state, nameOrDigest).getManifest().getComponent());
+        return selectComponent(
+                state, Models.getModel(state, nameOrDigest).getManifest().getComponent());
     }
 
     /** Selects the component that {@code command} changes, or "main" if it names none or an unknown target. */
     public static ControllerState selectByCommand(ControllerState state, Command command) {
-        if (state.getOtherComponentsCount() == 0
-                && !command.hasRevertOrder()
-                && !command.hasRegisterModel()) {
+        if (state.getOtherComponentsCount() == 0 && !command.hasRevertOrder() && !command.hasRegisterModel()) {
             return state;
         }
         return selectComponent(state, findComponent(state, command).orElse(Components.MAIN));
@@ -115,7 +115,8 @@ public final class ComponentStates {
     }
 
     /** Forgets the components that have no stored model and no revocation, so that a mistyped name does not count against the limit. */
-    static ControllerState removeUnusedComponents(ControllerState state) { ControllerState.Builder remainder = state.toBuilder();
+    static ControllerState removeUnusedComponents(ControllerState state) {
+        ControllerState.Builder remainder = state.toBuilder();
         Set<String> used = new HashSet<>(Set.of(Components.MAIN));
         Models.listStoredModels(state).forEach(model -> used.add(model.getComponent()));
         state.getRolloutsList().forEach(rollout -> used.add(rollout.getModel().getComponent()));
@@ -123,7 +124,10 @@ public final class ComponentStates {
             if (!used.contains(component)
                     && record.getLineages().getLineagesList().stream()
                             .allMatch(lineage -> lineage.getRevokedDigestsCount() == 0)) {
-                remainder.removeOtherComponents(component); } }); return remainder.build();
+                remainder.removeOtherComponents(component);
+            }
+        });
+        return remainder.build();
     }
 
     static void switchComponent(ControllerState.Builder state, String component) {
@@ -141,7 +145,8 @@ public final class ComponentStates {
                                 .addAllDeferredRollbackDigests(state.getDeferredRollbackDigestsList())
                                 .build())
                 .setSelectedComponent(component);
-        ComponentRecord record = Optional.ofNullable(state.getOtherComponentsMap().get(component))
+        ComponentRecord record = Optional.ofNullable(
+                        state.getOtherComponentsMap().get(component))
                 .orElseGet(() -> createRecord(state));
         state.removeOtherComponents(component)
                 .setLineages(record.getLineages())
@@ -180,13 +185,20 @@ public final class ComponentStates {
             return findByModel(state, order.getDigest()).or(() -> Optional.of(order.getComponent()));
         }
         return switch (command.getBodyCase()) {
-            case REGISTER_MODEL -> Optional.of(command.getRegisterModel().getManifest().getComponent());
+            case REGISTER_MODEL ->
+                Optional.of(command.getRegisterModel().getManifest().getComponent());
             case SET_BASELINE -> findByModel(state, command.getSetBaseline().getDigest());
             case RECALL_MODEL -> findByModel(state, command.getRecallModel());
             case DELETE_MODEL -> findByModel(state, command.getDeleteModel());
-            case START_ROLLOUT -> findByModel(state, command.getStartRollout().getRollout().getModel().getDigest());
-            case CHANGE_ROLLOUT -> findByRollout(state, command.getChangeRollout().getRollout());
-            case STEP_ROLLOUT -> findByRollout(state, HexFormat.of().toHexDigits(command.getStepRollout().getRolloutId()));
+            case START_ROLLOUT ->
+                findByModel(
+                        state, command.getStartRollout().getRollout().getModel().getDigest());
+            case CHANGE_ROLLOUT ->
+                findByRollout(state, command.getChangeRollout().getRollout());
+            case STEP_ROLLOUT ->
+                findByRollout(
+                        state,
+                        HexFormat.of().toHexDigits(command.getStepRollout().getRolloutId()));
             case ROLL_BACK -> findByRollout(state, command.getRollBack().getRollout());
             case CHANGE_PREFETCHES -> {
                 ChangePrefetches change = command.getChangePrefetches();

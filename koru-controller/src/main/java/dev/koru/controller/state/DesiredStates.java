@@ -1,9 +1,7 @@
 package dev.koru.controller.state;
-import java.util.TreeMap;
-import java.util.SortedMap;
+
 import dev.koru.cluster.ComponentAssignments;
 import dev.koru.controller.proto.ControllerState;
-
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.LineageTable;
@@ -20,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Derives what each cohort must run from its lineage and the rollouts. */
@@ -50,7 +50,8 @@ public final class DesiredStates {
     /** Returns the assignments of all components, as a view has them. */
     public static Assignments buildViewAssignments(ControllerState state) {
         SortedMap<String, Assignments> byComponent = new TreeMap<>();
-        ComponentStates.selectEach(state).forEach(scoped -> byComponent.put(scoped.getSelectedComponent(), buildAssignments(scoped)));
+        ComponentStates.selectEach(state)
+                .forEach(scoped -> byComponent.put(scoped.getSelectedComponent(), buildAssignments(scoped)));
         return ComponentAssignments.joinAssignments(byComponent);
     }
 
@@ -61,8 +62,10 @@ public final class DesiredStates {
         Participation[] active = new Participation[promoted.length];
         for (int index = 0; index < state.getRolloutsCount(); index++) {
             RolloutRecord rollout = state.getRollouts(index);
-if (!ComponentStates.isSelected(state, rollout)) { continue; }
-if (Rollouts.isActive(rollout)) {
+            if (!ComponentStates.isSelected(state, rollout)) {
+                continue;
+            }
+            if (Rollouts.isActive(rollout)) {
                 addParticipations(state, index, active);
             } else if (Rollouts.isWatched(rollout) || rollout.getFrozenSiteIdsCount() > 0) {
                 addParticipations(state, index, promoted);

@@ -68,17 +68,17 @@ public final class Generations {
                 .build();
         Transaction transaction = new Transaction(lastKnownState, command);
         ControllerState.Builder state = transaction.getState();
-        state.setStamp(createFirstStamp(generation))
-                .clearStagedFragments()
-                .clearAnnouncedModels();
+        state.setStamp(createFirstStamp(generation)).clearStagedFragments().clearAnnouncedModels();
         RecoveryControl.recordRecoveredStamp(state, last);
         transaction.forEachComponent(Generations::endActiveRollouts);
         lastKnownState.getRolloutsList().stream()
                 .filter(rollout -> Rollouts.isActive(rollout) || rollout.getState() == RolloutRecord.State.PROMOTED)
                 .forEach(rollout -> state.addInterruptedRolloutIds(rollout.getId()));
         LostPromotions.keepPlans(state, lastKnownState);
-        transaction.forEachComponent(scoped -> {Lineages.changeAllCohorts(state, ClearedHistories::clearHistory);
-  RolloutReconciler.reconcileRollouts(scoped);});
+        transaction.forEachComponent(scoped -> {
+            Lineages.changeAllCohorts(state, ClearedHistories::clearHistory);
+            RolloutReconciler.reconcileRollouts(scoped);
+        });
         AuditLog.appendRecord(state, command);
         return state.build();
     }
@@ -172,7 +172,8 @@ public final class Generations {
     }
 
     private static List<String> listKnownGoodNames(ControllerState state) {
-        return ComponentStates.selectEach(state).stream().flatMap(scoped -> scoped.getLineages().getLineagesList().stream())
+        return ComponentStates.selectEach(state).stream()
+                .flatMap(scoped -> scoped.getLineages().getLineagesList().stream())
                 .flatMap(lineage -> Lineages.findKnownGood(lineage).stream())
                 .map(promotion -> Models.getModel(state, promotion.getDigest())
                         .getManifest()

@@ -40,7 +40,10 @@ public final class ImportExposure {
         return switchCountsByModel.entrySet().stream()
                 .filter(entry -> entry.getValue() > routineLimit)
                 .map(Map.Entry::getKey)
-                .filter(modelName -> !isMajorityModel(ComponentStates.selectByModel(before, modelName), Models.getModel(before, modelName).getManifest().getDigest(), fleetRobotCount))
+                .filter(modelName -> !isMajorityModel(
+                        ComponentStates.selectByModel(before, modelName),
+                        Models.getModel(before, modelName).getManifest().getDigest(),
+                        fleetRobotCount))
                 .toList();
     }
 

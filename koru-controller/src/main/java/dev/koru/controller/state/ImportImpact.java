@@ -1,18 +1,17 @@
 package dev.koru.controller.state;
-import dev.koru.cluster.ComponentAssignments;
-import java.util.SortedMap;
-import java.util.Objects;
-import dev.koru.controller.proto.ControllerState;
 
 import dev.koru.api.fleet.ImportPreview;
 import dev.koru.api.fleet.ModelChange;
-import dev.koru.controller.proto.ControllerStateOrBuilder;
+import dev.koru.cluster.ComponentAssignments;
+import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.protocol.wire.Assignments;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** The effect of an import on robots. An import is no decision, so one that changes their model needs a confirmation. */
@@ -39,7 +38,10 @@ public final class ImportImpact {
     public ImportPreview createPreview() {
         Map<String, BitSet> cohortsByModel = new TreeMap<>();
         Cohorts.subtract(Cohorts.findOccupied(after), Cohorts.findOccupied(before)).stream()
-                .forEach(cohortId -> listModelNames(cohortId).forEach(model -> cohortsByModel.computeIfAbsent(model, absent -> new BitSet()).set(cohortId)));
+                .forEach(cohortId -> listModelNames(cohortId)
+                        .forEach(model -> cohortsByModel
+                                .computeIfAbsent(model, absent -> new BitSet())
+                                .set(cohortId)));
         List<ImportPreview.NewCohorts> newCohorts = new ArrayList<>();
         cohortsByModel.forEach((model, cohortIds) -> newCohorts.add(new ImportPreview.NewCohorts(
                 model.isEmpty() ? null : model,
@@ -98,18 +100,21 @@ public final class ImportImpact {
             }
             if (sources[robotId] != Cohorts.RETIRED) {
                 int sourceId = sources[robotId];
-      assignmentsByComponent.forEach((component, assignments) -> changes.addRobots(
-      getModelName(Objects.requireNonNull(previousByComponent.get(component)), sourceId),
-      getModelName(assignments, cohortId),
-      cohortId,
-      1));
+                assignmentsByComponent.forEach((component, assignments) -> changes.addRobots(
+                        getModelName(Objects.requireNonNull(previousByComponent.get(component)), sourceId),
+                        getModelName(assignments, cohortId),
+                        cohortId,
+                        1));
             }
         }
     }
 
     /** Lists the cohort's model of each component that has one, or else one empty name. */
     private List<String> listModelNames(int cohortId) {
-        List<String> names = assignmentsByComponent.values().stream().map(assignments -> getModelName(assignments, cohortId)).filter(name -> !name.isEmpty()).toList();
+        List<String> names = assignmentsByComponent.values().stream()
+                .map(assignments -> getModelName(assignments, cohortId))
+                .filter(name -> !name.isEmpty())
+                .toList();
         return names.isEmpty() ? List.of("") : names;
     }
 

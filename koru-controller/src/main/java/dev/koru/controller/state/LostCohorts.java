@@ -26,7 +26,8 @@ final class LostCohorts {
      * Adds the sites and cohorts of {@code earlier} that the inventory lacks, without robots or models. They get their earlier
      * ids unless an import has taken those.
      */
-    static void addMissingCohorts(Transaction transaction, FleetTable earlier) { ControllerState.Builder state = transaction.getState();
+    static void addMissingCohorts(Transaction transaction, FleetTable earlier) {
+        ControllerState.Builder state = transaction.getState();
         Inventory inventory = state.getInventory();
         FleetTable.Builder table = inventory.getTable().toBuilder();
         int[] siteIds = addMissingSites(table, earlier, state.getTopology().getPartitionsCount());
@@ -56,7 +57,9 @@ final class LostCohorts {
         Lineage initial = Lineage.newBuilder()
                 .addAllRevokedDigests(RecoveryControl.listRecalledDigests(state))
                 .build();
-        for (int cohortId = lineages.getCohortLineageIndexesCount(); cohortId < state.getInventory().getTable().getCohortsCount(); cohortId++) {
+        for (int cohortId = lineages.getCohortLineageIndexesCount();
+                cohortId < state.getInventory().getTable().getCohortsCount();
+                cohortId++) {
             lineages.addCohortLineageIndexes(lineages.getLineagesCount())
                     .addLineages(applyDeferredRevocations(state, cohortId, initial));
         }

@@ -69,8 +69,9 @@ public final class ModelControl {
         }
         int index = Models.getIndex(state, digest);
         ModelRecord.Builder model = state.getModels(index).toBuilder().clearDeleted();
-        if (!model.getManifest().getComponent().equals(state.getSelectedComponent()) || (transaction.supports(ControllerFeature.SIGNING_KEY_REVOCATION)
-    && SigningKeys.isSignerRevoked(state, model.getManifest()))) {
+        if (!model.getManifest().getComponent().equals(state.getSelectedComponent())
+                || (transaction.supports(ControllerFeature.SIGNING_KEY_REVOCATION)
+                        && SigningKeys.isSignerRevoked(state, model.getManifest()))) {
             model.setManifest(command.getManifest());
         }
         state.setModels(index, model);

@@ -37,7 +37,8 @@ final class ModelSpread {
     /** Counts the import that the transaction has applied. Throws {@link ApiException} if it exceeds a limit. */
     static void recordImport(Transaction transaction) {
         transaction.forEachComponent(scoped -> new ModelSpread(scoped).countMoves());
-        int robotCount = transaction.getPreviousState().getInventory().getTable().getRobotCohortIdsCount();
+        int robotCount =
+                transaction.getPreviousState().getInventory().getTable().getRobotCohortIdsCount();
         if (!mayOverride(transaction) && robotCount > 0) {
             VerifiedRobots.markUnverified(transaction.getState(), robotCount);
         }
@@ -78,7 +79,6 @@ final class ModelSpread {
             }
         });
         changesByDigest.forEach(this::addRobots);
-        
     }
 
     /** Counts the baseline {@code digest} of {@code cohortIds}. Throws {@link ApiException} if it exceeds the limit. */

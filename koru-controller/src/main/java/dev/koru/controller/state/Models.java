@@ -1,10 +1,10 @@
 package dev.koru.controller.state;
-import dev.koru.protocol.Components;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.ModelRecord;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.ModelManifest;
@@ -51,17 +51,25 @@ public final class Models {
             if (existing.getName().equals(manifest.getName())
                     != existing.getDigest().equals(manifest.getDigest())) {
                 throw ApiException.conflict("model '" + existing.getName() + "' is already registered with digest "
-                        + existing.getDigest() + "; a name and a digest identify each other"); }
-   if (existing.getDigest().equals(manifest.getDigest()) && !existing.getComponent().equals(manifest.getComponent()) && !isUnused(state, model)) {
-     throw ApiException.conflict("model '%s' is already registered for component '%s'; a model belongs to one component".formatted(existing.getName(), Components.toDisplayName(existing.getComponent())));
-   }
-  }
-  ComponentStates.checkRegistration(state, manifest.getComponent());
-  }
+                        + existing.getDigest() + "; a name and a digest identify each other");
+            }
+            if (existing.getDigest().equals(manifest.getDigest())
+                    && !existing.getComponent().equals(manifest.getComponent())
+                    && !isUnused(state, model)) {
+                throw ApiException.conflict(
+                        "model '%s' is already registered for component '%s'; a model belongs to one component"
+                                .formatted(existing.getName(), Components.toDisplayName(existing.getComponent())));
+            }
+        }
+        ComponentStates.checkRegistration(state, manifest.getComponent());
+    }
 
-  /** Returns whether {@code model} was deleted before any decision named it. */
-  private static boolean isUnused(ControllerStateOrBuilder state, ModelRecord model) {
-   return model.getDeleted() && !model.getRecalled() && !model.getBaseline() && Rollouts.findLatest(state, model.getManifest().getDigest()).isEmpty();
+    /** Returns whether {@code model} was deleted before any decision named it. */
+    private static boolean isUnused(ControllerStateOrBuilder state, ModelRecord model) {
+        return model.getDeleted()
+                && !model.getRecalled()
+                && !model.getBaseline()
+                && Rollouts.findLatest(state, model.getManifest().getDigest()).isEmpty();
     }
 
     /** Throws {@link ApiException} if {@code model} is a release without files for one of {@code cohortIds}. */

@@ -42,14 +42,17 @@ public final class OrderBuilder {
      */
     public static Optional<RevertOrder.Builder> tryCreateOrder(
             ControllerState published, ControllerState state, Command command) {
-  ControllerState scoped = ComponentStates.selectByCommand(state, command);
-  return tryCreateScopedOrder(ComponentStates.selectComponent(published, scoped.getSelectedComponent()), scoped, command);
-  }
+        ControllerState scoped = ComponentStates.selectByCommand(state, command);
+        return tryCreateScopedOrder(
+                ComponentStates.selectComponent(published, scoped.getSelectedComponent()), scoped, command);
+    }
 
-  private static Optional<RevertOrder.Builder> tryCreateScopedOrder(ControllerState published, ControllerState state, Command command) {
-  BitSet exhausted = findExhaustedCohorts(published, state, Commands.applyCommand(state, command));
+    private static Optional<RevertOrder.Builder> tryCreateScopedOrder(
+            ControllerState published, ControllerState state, Command command) {
+        BitSet exhausted = findExhaustedCohorts(published, state, Commands.applyCommand(state, command));
         RevertOrder.Builder order = RevertOrder.newBuilder()
-                .setClusterId(state.getSettings().getClusterId()).setComponent(state.getSelectedComponent())
+                .setClusterId(state.getSettings().getClusterId())
+                .setComponent(state.getSelectedComponent())
                 .setActor(command.getOrigin().getActor())
                 .setIdempotencyKey(command.getOrigin().getIdempotencyKey())
                 .setReason(abbreviateReason(command.getReason()));
@@ -104,7 +107,9 @@ public final class OrderBuilder {
     }
 
     /** Describes the cohorts that {@code command} selects in {@code state}, and that keep the model despite its {@code order}. */
-    public static List<String> describeOmissions(ControllerState clusterState, Command command, RevertOrderOrBuilder order) { ControllerState state = ComponentStates.selectByCommand(clusterState, command);
+    public static List<String> describeOmissions(
+            ControllerState clusterState, Command command, RevertOrderOrBuilder order) {
+        ControllerState state = ComponentStates.selectByCommand(clusterState, command);
         List<String> omissions = new ArrayList<>();
         if (!command.hasRollBack()) {
             return omissions;
@@ -143,7 +148,9 @@ public final class OrderBuilder {
         return Enrollments.excludesCohorts(
                 state,
                 Cohorts.unite(
-                        Rollouts.getExposedCohorts(rollout), RollbackControl.findReceivingCohorts(ComponentStates.selectComponent(state, rollout), rollout)));
+                        Rollouts.getExposedCohorts(rollout),
+                        RollbackControl.findReceivingCohorts(
+                                ComponentStates.selectComponent(state, rollout), rollout)));
     }
 
     static String abbreviateReason(String reason) {

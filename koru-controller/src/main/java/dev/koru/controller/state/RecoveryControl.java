@@ -1,6 +1,6 @@
 package dev.koru.controller.state;
-import dev.koru.cluster.ComponentAssignments;
 
+import dev.koru.cluster.ComponentAssignments;
 import dev.koru.cluster.RecoveredRevocations;
 import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.AccessState;
@@ -88,13 +88,17 @@ public final class RecoveryControl {
         recordRecoveredStamp(state, superseded.getStamp());
 
         LostCohorts.addMissingCohorts(transaction, superseded.getFleet());
-  transaction.forEachComponent(scoped -> lost.getRecalledDigestsList().forEach(digest -> recoverRecall(scoped, digest)));
-  ComponentAssignments.splitAssignments(superseded.getAssignments()).forEach((component, assignments) -> transaction.runInComponent(component, scoped -> {
-  ViewUpdate view = superseded.toBuilder().setAssignments(assignments).build();
-  recoverRollbacks(scoped, view);
-  if (scoped.supports(ControllerFeature.RECONSTRUCTED_ROLLOUTS)) {
-   ReturnedRollouts.recordView(state, view);
-  }}));
+        transaction.forEachComponent(
+                scoped -> lost.getRecalledDigestsList().forEach(digest -> recoverRecall(scoped, digest)));
+        ComponentAssignments.splitAssignments(superseded.getAssignments())
+                .forEach((component, assignments) -> transaction.runInComponent(component, scoped -> {
+                    ViewUpdate view =
+                            superseded.toBuilder().setAssignments(assignments).build();
+                    recoverRollbacks(scoped, view);
+                    if (scoped.supports(ControllerFeature.RECONSTRUCTED_ROLLOUTS)) {
+                        ReturnedRollouts.recordView(state, view);
+                    }
+                }));
         if (transaction.supports(ControllerFeature.RECOVERED_ORDER_IDS)) {
             Set<Long> orderIds = new TreeSet<>(lost.getSettledOrderIdsList());
             orderIds.addAll(state.getRecoveredOrderIdsList());
@@ -108,7 +112,8 @@ public final class RecoveryControl {
         ControllerState.Builder state = transaction.getState();
         if (Models.findIndex(state, digest).isEmpty()) {
             recallUnregisteredModel(state, digest);
-        } else if (isSelected(state, digest) && !Models.listRecalledDigests(state).contains(digest)) {
+        } else if (isSelected(state, digest)
+                && !Models.listRecalledDigests(state).contains(digest)) {
             ModelControl.recallModel(transaction, digest);
         }
     }
@@ -227,7 +232,9 @@ public final class RecoveryControl {
         List<String> unregistered = ControllerFeature.UNREGISTERED_RECALLS.isSupportedBy(state)
                 ? state.getRevocations().getRecalledDigestsList()
                 : List.of();
-        return Stream.concat(Models.listRecalledDigests(state).stream().filter(digest -> isSelected(state, digest)), unregistered.stream())
+        return Stream.concat(
+                        Models.listRecalledDigests(state).stream().filter(digest -> isSelected(state, digest)),
+                        unregistered.stream())
                 .distinct()
                 .toList();
     }

@@ -30,7 +30,9 @@ public final class RejectedOrders {
         keyless.getOriginBuilder().clearIdempotencyKey();
         if (command.hasRecallModel() && !command.getConfirmed()) {
             try {
-                return ComponentStates.selectComponent(savePartialRecall(ComponentStates.selectByModel(state, digest), keyless.build(), rejection), state.getSelectedComponent());
+                return ComponentStates.selectComponent(
+                        savePartialRecall(ComponentStates.selectByModel(state, digest), keyless.build(), rejection),
+                        state.getSelectedComponent());
             } catch (ApiException otherCause) {
                 // A confirmation would not have helped, so nothing of the recall is saved.
             }

@@ -56,7 +56,8 @@ public final class ReportedPromotions {
                                 StableIds.getStableCohortId(state.getInventory().getTable(), cohortId))
                         .setDigest(earlier.getKnownGood().getDigest())
                         .setRolloutId(earlier.getKnownGoodRolloutId())
-                        .setStamp(superseded.getStamp()).setComponent(state.getSelectedComponent());
+                        .setStamp(superseded.getStamp())
+                        .setComponent(state.getSelectedComponent());
             }
         }
         recordReports(state, reports.build());
@@ -130,7 +131,8 @@ public final class ReportedPromotions {
                 state.getRolloutsList().stream().map(RolloutRecord::getId).collect(Collectors.toSet());
         return PromotionReports.newBuilder()
                 .addAllReports(reports.getReportsList().stream()
-                        .filter(report -> report.getComponent().equals(state.getSelectedComponent()) && !knownRolloutIds.contains(report.getRolloutId())
+                        .filter(report -> report.getComponent().equals(state.getSelectedComponent())
+                                && !knownRolloutIds.contains(report.getRolloutId())
                                 && report.getStamp().getGeneration()
                                         < state.getStamp().getGeneration()
                                 && Stamps.isOlder(

@@ -63,7 +63,9 @@ final class RollbackControl {
     static void rollBackMatches(Transaction transaction, Predicate<RolloutRecord> filter, DecisionRecord.Kind kind) {
         for (int index = 0; index < transaction.getState().getRolloutsCount(); index++) {
             RolloutRecord rollout = transaction.getState().getRollouts(index);
-            if (rollout.getState() != RolloutRecord.State.ROLLED_BACK && ComponentStates.isSelected(transaction.getState(), rollout) && filter.test(rollout)) {
+            if (rollout.getState() != RolloutRecord.State.ROLLED_BACK
+                    && ComponentStates.isSelected(transaction.getState(), rollout)
+                    && filter.test(rollout)) {
                 rollBackRollout(transaction, index, rollout.toBuilder(), kind);
             }
         }

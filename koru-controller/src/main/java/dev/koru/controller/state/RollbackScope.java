@@ -52,8 +52,8 @@ public final class RollbackScope {
 
     /** Returns the cohorts with robots that keep the model in {@code state}, which has saved {@code request}. */
     public static BitSet findOmittedCohorts(ControllerState clusterState, RollBack request) {
-  RolloutRecord rollout = Rollouts.getRollout(clusterState, request.getRollout());
-  ControllerState state = ComponentStates.selectComponent(clusterState, rollout);
+        RolloutRecord rollout = Rollouts.getRollout(clusterState, request.getRollout());
+        ControllerState state = ComponentStates.selectComponent(clusterState, rollout);
         BitSet dependents = Fallbacks.findDependentCohorts(state, rollout.getId());
         if (isWholeRollout(request)) {
             return dependents;

@@ -19,8 +19,10 @@ final class RolloutReconciler {
         }
         for (int index = 0; index < state.getRolloutsCount(); index++) {
             RolloutRecord rollout = state.getRollouts(index);
-if (!ComponentStates.isSelected(state, rollout)) { continue; }
-if (Rollouts.isActive(rollout)) {
+            if (!ComponentStates.isSelected(state, rollout)) {
+                continue;
+            }
+            if (Rollouts.isActive(rollout)) {
                 reconcileTargets(transaction, index, rollout);
             } else if (Rollouts.isWatched(rollout)) {
                 reconcileWatch(transaction, index, rollout);

@@ -79,7 +79,9 @@ public final class Rollouts {
 
     /** Lists the active rollouts of the selected component. */
     public static List<RolloutRecord> listSelectedActive(ControllerStateOrBuilder state) {
-        return listActive(state).stream().filter(rollout -> ComponentStates.isSelected(state, rollout)).toList();
+        return listActive(state).stream()
+                .filter(rollout -> ComponentStates.isSelected(state, rollout))
+                .toList();
     }
 
     /** Lists those of all components. */
@@ -161,7 +163,8 @@ public final class Rollouts {
         }
         BitSet cohortIds = getRevertibleCohorts(state, rollout);
         state.getRolloutsList().stream()
-                .filter(other -> isActive(other) && ComponentStates.isSelected(state, other) && hasAnyTarget(other, cohortIds))
+                .filter(other ->
+                        isActive(other) && ComponentStates.isSelected(state, other) && hasAnyTarget(other, cohortIds))
                 .forEach(active -> cohortIds.andNot(
                         ControllerFeature.WATCHED_OLD_ARMS.isSupportedBy(state)
                                 ? getCandidateCohorts(active)

@@ -69,10 +69,14 @@ public final class StartValidator {
         if (cohortIds.length > 0) {
             throw ApiException.conflict(
                     ("%d target cohorts, such as %s, have no known-good model%s to roll back to; declare the model "
-         + "that they run with 'koru model register FILE --name NAME%s --known-good' or 'koru model baseline MODEL'")
+                                    + "that they run with 'koru model register FILE --name NAME%s --known-good' or 'koru model baseline MODEL'")
                             .formatted(
                                     cohortIds.length,
-                                    Cohorts.formatName(state.getInventory().getTable(), cohortIds[0]), ComponentStates.describeSelection(state), state.getSelectedComponent().isEmpty() ? "" : " --component " + state.getSelectedComponent()));
+                                    Cohorts.formatName(state.getInventory().getTable(), cohortIds[0]),
+                                    ComponentStates.describeSelection(state),
+                                    state.getSelectedComponent().isEmpty()
+                                            ? ""
+                                            : " --component " + state.getSelectedComponent()));
         }
     }
 

@@ -1,5 +1,4 @@
 package dev.koru.controller.state;
-import java.util.function.Consumer;
 
 import dev.koru.api.ApiException;
 import dev.koru.controller.migration.ControllerFeature;
@@ -11,6 +10,7 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.protocol.wire.Evidence;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The changes of one command. They are discarded if the command is rejected with an {@link ApiException}. */
 public final class Transaction {
@@ -51,7 +51,8 @@ public final class Transaction {
     void runInComponent(String component, Consumer<Transaction> action) {
         String selected = state.getSelectedComponent();
         ComponentStates.switchComponent(state, component);
-        action.accept(new Transaction(ComponentStates.selectComponent(previousState, component), state, command, reason, evidence));
+        action.accept(new Transaction(
+                ComponentStates.selectComponent(previousState, component), state, command, reason, evidence));
         ComponentStates.switchComponent(state, selected);
     }
 
