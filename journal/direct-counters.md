@@ -38,6 +38,21 @@ filters that provisionally.
   was not part of the state that the child inherits.
 - **A fixed window per gateway** would let 100 gateways queue 400,000 counters before an order. They now share 32,768.
 
+## A controller that starts during the outage
+
+At first it ignored the counters, because it had no stored totals to add them to. Only the last of these options was built.
+
+| Option | Why not |
+|---|---|
+| Ask a surviving replica, or another controller, for its counts | Blind when all of them have restarted, which is the case of a power cut |
+| Checkpoint the counts on the controller's disk | Depends on storage again, and a new or long absent controller has none |
+| Announce the events, and keep the totals at 0 | Rules that compare announced events with cumulative working time would see a rise without end |
+| **Count from zero, save nothing, and restart the gates when the partition publishes** | |
+
+A robot's first counter can hold days of events, so each copy says what its own summary has added, and the controller counts only that.
+An origin treats a provisional cohort as it did an unknown one. The restart costs the scores since the controller's start, once for each partition that
+was silent then. It also ends an open confirmation of gross harm, whose probe then continues as an ordinary one.
+
 ## Measurements
 
 One run each of `scenarios/limits/`, with all processes on four cores that other work shared. No history had a violation, a lost report or a double one.
@@ -68,6 +83,5 @@ Keeping each robot's unstored counters beside its stored ones, instead of in a h
 
 | Gap | What it needs |
 |---|---|
-| A controller that restarts during the outage ignores the counters | It has no stored totals to add them to. Counting from zero would make the origins that it saves wrong once the partition returns, so the rules must tell observed cohorts from published ones. Until then, a leader without counts could hand over to a follower that has them |
 | Crashes | The crash rule reads gauges of failed robots, which only partitions keep. The gateways' gauges could carry them |
 | A flood of 1,000,000 robots | Each copy of a counter costs the gate's thread about 2 µs, mostly in cache misses (inferred). The gateways' window bounds their copies, but the partitions' 500,000 a second would fill the thread. They could publish the events inside a burst once a second |

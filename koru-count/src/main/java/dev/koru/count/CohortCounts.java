@@ -40,7 +40,8 @@ public final class CohortCounts {
     private @Nullable DistinctFilter unstoredEventFilter;
     private boolean usesGatewayGauges;
     private int publishedDeferredSilenceCount;
-    private boolean known;
+    private boolean published;
+    private boolean provisional;
     private long generation;
     private long evictionVersion;
 
@@ -52,9 +53,17 @@ public final class CohortCounts {
         lateCounts = new LateCounts(fleet, id);
     }
 
-    /** Returns false until the cohort's partition has published it. All counts are 0 until then. */
+    /** Returns false until the cohort is published or provisional. All counts are 0 until then. */
     public boolean isKnown() {
-        return known;
+        return published || provisional;
+    }
+
+    /**
+     * Returns whether the cohort's partition has published it. Until then its counts can be <em>provisional</em>: they have only what
+     * gateways have sent to this process, so they must not be saved, or compared with saved ones.
+     */
+    public boolean isPublished() {
+        return published;
     }
 
     /** Returns the generation of the log that has the counts. Those of another one can be lower, or count other events. */
@@ -204,7 +213,7 @@ public final class CohortCounts {
     /** Declares that the cohort's robots are counted in this process. */
     void attachRobots(RobotCounter newRobotCounter) {
         robotCounter = newRobotCounter;
-        known = true;
+        published = true;
         evictionVersion = fleet.recordChange(id);
     }
 
@@ -241,11 +250,20 @@ public final class CohortCounts {
         return unstoredEventFilter.acceptEvent(robotId, metricId, this, Integer.MAX_VALUE);
     }
 
-    /** See {@link GatewayGauges}. */
+    /** Events without their working time would look like a rise. */
+    boolean acceptsCounters() {
+        return published || usesGatewayGauges;
+    }
+
+    /** See {@link GatewayGauges}. The first gauges of an unpublished cohort make it provisional. */
     void selectGauges(boolean fromGateways) {
         if (fromGateways || usesGatewayGauges) {
             usesGatewayGauges = fromGateways;
-            boolean announce = false;
+            boolean announce = !isKnown();
+            if (announce) {
+                provisional = true;
+                recentTotals.reset(fleet.getTimeMillis());
+            }
             for (ModelCounts model : models) {
                 announce |= model.selectGauges(fromGateways);
             }
@@ -360,7 +378,7 @@ public final class CohortCounts {
             generation = newGeneration;
             retainModels(List.of());
             lateCounts.clear();
-            known = false;
+            published = false;
         }
     }
 
@@ -377,7 +395,7 @@ public final class CohortCounts {
         long announcedCount = 0;
         for (CountUpdate.Model modelRow : row.getModelsList()) {
             ModelCounts model = reserveModel(modelRow.getModelId());
-            boolean announces = known && model.modelId != ModelCounts.RETIRED_MODEL_ID;
+            boolean announces = published && model.modelId != ModelCounts.RETIRED_MODEL_ID;
             double backlogSeconds = modelRow.getBacklogSeconds() - model.backlogSeconds;
             if (model.applyWork(modelRow, usesGatewayGauges)) {
                 announceRobotChange();
@@ -398,13 +416,13 @@ public final class CohortCounts {
         if (row.getLateRowsCount() > 0) {
             announceLateCounts();
         }
-        sums.applyRow(row, known, fleet.getTimeMillis());
+        sums.applyRow(row, published, fleet.getTimeMillis());
         if (row.hasStops()) {
             stops.applyRow(row.getStops(), clockOffsetMillis);
             announceRobotChange();
         }
-        if (!known) {
-            known = true;
+        if (!published) {
+            published = true;
             recentTotals.reset(fleet.getTimeMillis());
             announceRobotChange();
         }

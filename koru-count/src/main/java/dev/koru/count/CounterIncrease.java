@@ -15,6 +15,11 @@ record CounterIncrease(int rawCount, int debouncedCount, int recountCount) {
                 limitCount(received.getRecountCount() - known.getRecountCount()));
     }
 
+    /** Returns what the summary with {@code received} has added. The earlier events of its activation can be days old. */
+    static CounterIncrease ofLastSummary(IncidentCounter received) {
+        return new CounterIncrease(received.getAddedRawCount(), limitCount(received.getAddedDebouncedCount()), 0);
+    }
+
     /** Returns the counter of {@code metricId}, or one without events. */
     static IncidentCounter findCounter(List<IncidentCounter> counters, int metricId) {
         for (IncidentCounter counter : counters) {

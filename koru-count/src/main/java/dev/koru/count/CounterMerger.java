@@ -38,7 +38,7 @@ final class CounterMerger {
         // Only the partition can tell a robot with a steady lag from one that catches up.
         long maxAgeMillis =
                 partitionDelayed ? EventCounter.MAX_TIMELY_AGE_MILLIS : EventCounter.MAX_CATCH_UP_AGE_MILLIS;
-        if (cohort.isKnown()
+        if (cohort.acceptsCounters()
                 && ageMillis <= maxAgeMillis
                 && !robot.hasUnknownCounts(
                         received.getBootId(), received.getCounts().getFirstReportSequence())) {
@@ -104,9 +104,13 @@ final class CounterMerger {
         long firstSequence = received.getCounts().getFirstReportSequence();
         int metricId = counter.getMetricId();
         UnstoredCounter unstored = findUnstored(robot, received, metricId);
-        CounterIncrease increase = CounterIncrease.between(
-                unstored == null ? robot.getCounter(received.getBootId(), firstSequence, metricId) : unstored.latest,
-                counter);
+        CounterIncrease increase = unstored == null && !cohort.isPublished()
+                ? CounterIncrease.ofLastSummary(counter)
+                : CounterIncrease.between(
+                        unstored == null
+                                ? robot.getCounter(received.getBootId(), firstSequence, metricId)
+                                : unstored.latest,
+                        counter);
         if (increase.rawCount() == 0) {
             return;
         }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,13 +87,17 @@ public final class FleetCounts {
     }
 
     /**
-     * Merges a gateway's copy of a robot's counters, and announces the events that are new. It is ignored until the partition has
-     * published the cohort, because only then the stored counters are known.
+     * Merges a gateway's copy of a robot's counters, and announces the events that are new. It is ignored while its cohort is
+     * unknown.
      *
      * @param transitMillis the time since the gateway sent {@code counters}
      */
     public void addCounters(RobotCounters counters, long transitMillis) {
-        merger.addCounters(counters, transitMillis + counters.getAgeMillis(), isDelayed(counters.getCohortId()));
+        int cohortId = counters.getCohortId();
+        merger.addCounters(
+                counters,
+                transitMillis + counters.getAgeMillis(),
+                !getCohort(cohortId).isPublished() || isDelayed(cohortId));
     }
 
     /** Replaces the gauges of one thread of a gateway. They take effect with the next {@link #setDelayedPartitions}. */
@@ -100,21 +105,38 @@ public final class FleetCounts {
         gatewayGauges.setGauges(gatewayName, gauges);
     }
 
-    /** Selects the partitions whose working time comes from the gateways' gauges. Call it several times a second. */
-    public void setDelayedPartitions(Set<Integer> partitionIds) {
+    /**
+     * Selects the partitions whose working time comes from the gateways' gauges. Call it several times a second.
+     *
+     * @param isInSilentPartition selects, by id, the cohorts of the delayed partitions that have never published. Their gauges make them
+     *     {@linkplain CohortCounts#isPublished provisional}
+     */
+    public void setDelayedPartitions(Set<Integer> partitionIds, IntPredicate isInSilentPartition) {
         partitions.forEach((id, partition) -> {
             partition.delayed = partitionIds.contains(id);
             partition.delayedMillis = partition.delayed ? timeMillis : partition.delayedMillis;
         });
-        gatewayGauges.applyGauges(this::isDelayed);
+        gatewayGauges.applyGauges(id -> getCohort(id).isPublished() ? isDelayed(id) : isInSilentPartition.test(id));
         if (timeMillis >= nextExpiryMillis) {
             nextExpiryMillis = timeMillis + EXPIRY_PERIOD_MILLIS;
             partitions.values().forEach(partition -> merger.removeExpiredCounters(partition, partition.delayedMillis));
         }
     }
 
+    /** Returns whether {@code update} replaces provisional counts. They then jump, so close all gates before applying it. */
+    public boolean replacesProvisionalCounts(CountUpdate update) {
+        for (CountUpdate.Cohort row : update.getCohortsList()) {
+            if (row.getListsAllModels()
+                    && getCohort(row.getCohortId()).isKnown()
+                    && !getCohort(row.getCohortId()).isPublished()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns whether {@link #setDelayedPartitions} has selected the cohort's partition. */
-    public boolean isDelayed(int cohortId) {
+    private boolean isDelayed(int cohortId) {
         for (PartitionStream partition : partitions.values()) {
             if (partition.delayed && partition.hasCohort(cohortId)) {
                 return true;

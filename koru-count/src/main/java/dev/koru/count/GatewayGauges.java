@@ -58,7 +58,7 @@ final class GatewayGauges {
         for (int id = cohortIds.nextSetBit(0); id >= 0; id = cohortIds.nextSetBit(id + 1)) {
             CohortCounts cohort = fleet.getCohort(id);
             boolean delayed = isDelayed.test(id);
-            cohort.selectGauges(delayed && cohort.isKnown());
+            cohort.selectGauges(delayed);
             cohortIds.set(id, delayed || !entries.isEmpty());
         }
     }

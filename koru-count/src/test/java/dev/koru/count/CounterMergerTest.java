@@ -160,17 +160,17 @@ class CounterMergerTest implements CountListener {
         for (int second = 0; second < 60; second++) {
             controller.setGatewayGauges("first", gauges);
             controller.setGatewayGauges("second", gauges);
-            controller.setDelayedPartitions(Set.of(0));
+            controller.setDelayedPartitions(Set.of(0), id -> false);
             controller.advanceTime(nowMillis += 1000);
         }
         assertThat(cohort.getWorkingSeconds() - startSeconds).isEqualTo(240);
 
         controller.advanceTime(nowMillis += 3000);
         controller.setGatewayGauges("first", gauges);
-        controller.setDelayedPartitions(Set.of(0));
+        controller.setDelayedPartitions(Set.of(0), id -> false);
         assertThat(cohort.getRobotCount(RobotGauge.WORKING)).isEqualTo(2);
 
-        controller.setDelayedPartitions(Set.of());
+        controller.setDelayedPartitions(Set.of(), id -> false);
         assertThat(cohort.getRobotCount(RobotGauge.WORKING)).isEqualTo(ROBOT_COUNT);
     }
 

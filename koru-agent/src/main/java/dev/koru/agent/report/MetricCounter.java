@@ -18,6 +18,10 @@ final class MetricCounter {
     private int debouncedCount;
     private int recountCount;
 
+    // What the latest summary with events has added.
+    private int addedRawCount;
+    private int addedDebouncedCount;
+
     MetricCounter(int metricId) {
         this.metricId = metricId;
     }
@@ -43,8 +47,10 @@ final class MetricCounter {
     void addEvents(int count, long endMillis) {
         IncidentKind kind = Debounce.classifyEvent(
                 Math.abs(endMillis - lastEventMillis), Math.abs(endMillis - lastKeptMillis), debounceMillis);
-        rawCount += count;
-        debouncedCount += kind == IncidentKind.REPEAT ? 1 : 0;
+        addedRawCount = count;
+        addedDebouncedCount = kind == IncidentKind.REPEAT ? 1 : 0;
+        rawCount += addedRawCount;
+        debouncedCount += addedDebouncedCount;
         recountCount += kind == IncidentKind.RECOUNT ? 1 : 0;
         lastEventMillis = endMillis;
         lastKeptMillis = kind == IncidentKind.DROPPED ? lastKeptMillis : endMillis;
@@ -57,7 +63,9 @@ final class MetricCounter {
                 .setDebouncedCount(debouncedCount)
                 .setRecountCount(recountCount)
                 .setAgeMillis((int) Math.max(0, Math.min(Integer.MAX_VALUE, endMillis - lastEventMillis)))
-                .setDebounceMillis(debounceMillis);
+                .setDebounceMillis(debounceMillis)
+                .setAddedRawCount(endMillis == lastEventMillis ? addedRawCount : 0)
+                .setAddedDebouncedCount(endMillis == lastEventMillis ? addedDebouncedCount : 0);
     }
 
     void resetCounts() {

@@ -1,6 +1,7 @@
 package dev.koru.controller.gate;
 
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.count.CohortCounts;
 import dev.koru.gate.state.Conditions;
@@ -34,11 +35,13 @@ final class CounterReceiver {
     private Set<Long> uncontrolledModelIds = Set.of();
     private List<Integer> delayedPartitionIds = List.of();
     private List<Integer> stalePartitionIds = List.of();
+    private final long startMillis;
     private long nextGaugeMillis = Long.MIN_VALUE;
 
     CounterReceiver(GateInputs inputs, EventLoop gateLoop) {
         this.inputs = inputs;
         this.gateLoop = gateLoop;
+        startMillis = gateLoop.getTimeMillis();
     }
 
     void setState(ControllerState newState) {
@@ -83,8 +86,19 @@ final class CounterReceiver {
             delayedPartitionIds = listPartitionsOlderThan(GAUGE_REQUEST_AGE_MILLIS);
             stalePartitionIds = listPartitionsOlderThan(Conditions.MAX_DATA_AGE_MILLIS);
             inputs.counts().advanceTime(inputs.clock().getTimeMillis());
-            inputs.counts().setDelayedPartitions(Set.copyOf(listPartitionsOlderThan(GAUGE_USE_AGE_MILLIS)));
+            inputs.counts()
+                    .setDelayedPartitions(
+                            Set.copyOf(listPartitionsOlderThan(GAUGE_USE_AGE_MILLIS)), this::isInSilentPartition);
         }
+    }
+
+    private boolean isInSilentPartition(int cohortId) {
+        FleetTable fleet = state.getInventory().getTable();
+        return gateLoop.getTimeMillis() - startMillis > GAUGE_USE_AGE_MILLIS
+                && cohortId < fleet.getCohortsCount()
+                && inputs.partitions()
+                        .findDataAgeMillis(Cohorts.getSite(fleet, cohortId).getPartitionId())
+                        .isEmpty();
     }
 
     /**
@@ -100,7 +114,7 @@ final class CounterReceiver {
     private void addDebounces(CounterReceipt.Builder receipt, RobotCounters counters) {
         CohortCounts cohort = inputs.counts().getCohort(counters.getCohortId());
         for (IncidentCounter counter : counters.getCounts().getCountersList()) {
-            if (counter.getAgeMillis() > 0 || !cohort.isKnown()) {
+            if (counter.getAgeMillis() > 0 || !cohort.isPublished()) {
                 continue;
             }
             int debounceMillis = (int) cohort.getDebounceMillis(counter.getMetricId());
@@ -113,10 +127,10 @@ final class CounterReceiver {
         }
     }
 
-    /** Omits the partitions that have published nothing, because their cohorts are unknown. */
+    /** Includes the partitions that have published nothing. */
     private List<Integer> listPartitionsOlderThan(long maxAgeMillis) {
         return IntStream.range(0, state.getTopology().getPartitionsCount())
-                .filter(id -> inputs.partitions().findDataAgeMillis(id).orElse(0L) > maxAgeMillis)
+                .filter(id -> inputs.partitions().findDataAgeMillis(id).orElse(Long.MAX_VALUE) > maxAgeMillis)
                 .boxed()
                 .toList();
     }

@@ -207,6 +207,10 @@ public final class GateRunner {
                         counts.getReferenceClock(),
                         sentTimeMillis);
             }
+            boolean reopensGates = inputs.counts().replacesProvisionalCounts(counts);
+            if (reopensGates) {
+                closeGates();
+            }
             inputs.counts().setGeneration(update.getPartitionId(), update.getGeneration());
             inputs.counts()
                     .applyUpdate(
@@ -215,6 +219,9 @@ public final class GateRunner {
                             inputs.clock().getTimeMillis(),
                             gateLoop.getTimeMillis() - sentTimeMillis);
             inputs.partitions().recordUpdate(update, dataTimeMillis);
+            if (reopensGates) {
+                adoptState(adoptedState);
+            }
             scheduleReview();
         } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
             LOG.warn("Ignoring malformed counts of partition {}: {}", update.getPartitionId(), e.getMessage());
@@ -234,10 +241,14 @@ public final class GateRunner {
         inputs.counts().setUnverifiedMillis(inputs.clock().getUnverifiedMillis());
         if (correctionMillis != 0) {
             inputs.counts().shiftClock(correctionMillis);
-            drivers.values().forEach(RolloutDriver::close);
-            drivers.clear();
+            closeGates();
         }
         return correctionMillis != 0;
+    }
+
+    private void closeGates() {
+        drivers.values().forEach(RolloutDriver::close);
+        drivers.clear();
     }
 
     private void scheduleReview() {

@@ -189,7 +189,7 @@ public final class CriticalEvents {
                     .getTotalCount(spec.getMetric().getId());
             long generation = context.observations.getCohort(cohort).getGeneration();
             // The counts of another generation of the log start anew, or from an earlier state.
-            boolean restarted = context.observations.getCohort(cohort).isKnown()
+            boolean restarted = context.observations.getCohort(cohort).isPublished()
                     && record.getReadGenerationsOrDefault(cohort, generation) != generation;
             long readCount = restarted ? 0 : record.getReadCountsOrDefault(cohort, 0);
             boolean lacksGeneration = readCount > 0 && generation != 0 && !record.containsReadGenerations(cohort);

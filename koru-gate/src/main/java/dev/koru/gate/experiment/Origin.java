@@ -41,7 +41,8 @@ public final class Origin {
         // Row by row, because loading a cohort's counts into the CPU cache is the main cost.
         for (int row = 0; row < cohorts.length; row++) {
             CohortCounts cohort = observations.getCohort(cohorts[row]);
-            columns[WORKING_MILLIS][row] = cohort.isKnown() ? Math.rint(1000 * cohort.getWorkingSeconds()) : UNKNOWN;
+            columns[WORKING_MILLIS][row] =
+                    cohort.isPublished() ? Math.rint(1000 * cohort.getWorkingSeconds()) : UNKNOWN;
             columns[CANDIDATE_MILLIS][row] =
                     Math.rint(1000 * observations.getCandidate(cohorts[row]).getWorkingSeconds());
             for (int metric = 0; metric < metricCount; metric++) {
@@ -74,7 +75,7 @@ public final class Origin {
     public boolean isIncomplete() {
         return IntStream.range(0, cohorts.length)
                 .anyMatch(row -> columns[WORKING_MILLIS][row] == UNKNOWN
-                        && observations.getCohort(cohorts[row]).isKnown());
+                        && observations.getCohort(cohorts[row]).isPublished());
     }
 
     public double getWorkingSeconds(int row) {
@@ -100,6 +101,9 @@ public final class Origin {
     }
 
     private double subtractOrigin(double total, int column, int row) {
-        return columns[WORKING_MILLIS][row] == UNKNOWN ? 0 : Math.max(0, total - columns[column][row]);
+        return columns[WORKING_MILLIS][row] == UNKNOWN
+                        || !observations.getCohort(cohorts[row]).isPublished()
+                ? 0
+                : Math.max(0, total - columns[column][row]);
     }
 }

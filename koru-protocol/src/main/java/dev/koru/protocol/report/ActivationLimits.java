@@ -54,6 +54,8 @@ public final class ActivationLimits {
             checkRange("raw_count", counter.getRawCount(), MAX_EVENT_COUNT);
             checkRange("debounced_count", counter.getDebouncedCount(), counter.getRawCount());
             checkRange("recount_count", counter.getRecountCount(), counter.getRawCount() - counter.getDebouncedCount());
+            checkRange("added_raw_count", counter.getAddedRawCount(), counter.getRawCount());
+            checkRange("added_debounced_count", counter.getAddedDebouncedCount(), counter.getDebouncedCount());
             checkRange("a counter's age_millis", counter.getAgeMillis(), Integer.MAX_VALUE);
         }
     }

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -68,17 +69,50 @@ class PartitionOutageTest extends LargeFleetFixture {
         assertThat(countRobotsOn(model)).isEqualTo(fleet.listRobots().size());
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void controllersThatRestartDuringAnOutageSeeHarm() {
-        VirtualModel model = promoteModel();
-        cutPort(Port.INGEST_RAFT);
-        cluster.listControllers().forEach(node -> node.getMachine().kill());
-        simulation.runFor(Duration.ofSeconds(20));
-        fleet.markBad(model, 8);
-        simulation.runFor(Duration.ofSeconds(30));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void controllersThatRestartDuringAnOutageSeeHarm(boolean promoted) {
+        VirtualModel model = promoted ? promoteModel() : startHeldRollout(List.of());
+        restartControllersDuringOutage();
 
-        assertAll(() -> assertThat(countRobotsOn(model)).isZero());
+        checkRevertDuringOutage(model, Port.INGEST_RAFT);
+    }
+
+    @Test
+    void controllersThatRestartDuringAnOutageSeeACriticalEvent() {
+        VirtualModel model = startHeldRollout(List.of(new RolloutSpec.CriticalEvent("safety_stop", 1)));
+        restartControllersDuringOutage();
+        assertThat(countRobotsOn(model)).isPositive();
+
+        submitSafetyStop(model);
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(countRobotsOn(model)).isZero();
+    }
+
+    @Test
+    void controllersThatRestartDuringAnOutageTakeNoEarlierEventAsNew() {
+        VirtualModel model = promoteModel();
+        List<VirtualRobot> robots = fleet.listRobots();
+        for (int round = 0; round < 3; round++) {
+            submitTakeover(robots.get(0));
+            simulation.runFor(Duration.ofSeconds(40));
+        }
+        int decisionCount = client.readLog().size();
+        restartControllersDuringOutage();
+        int[] announcedCount = new int[1];
+        readCounts(counts -> subscribeToBursts(counts, announcedCount));
+
+        submitTakeover(robots.get(0));
+        simulation.runFor(Duration.ofSeconds(60));
+        assertThat(announcedCount[0]).isEqualTo(1);
+        simulation.getNetwork().heal();
+        simulation.runFor(Duration.ofSeconds(60));
+
+        assertThat(announcedCount[0]).isEqualTo(1);
+        assertThat(sumModels(model, counts -> (double) counts.getRawCount(BuiltInMetrics.TAKEOVER)))
+                .isEqualTo(4);
+        assertThat(client.readLog()).hasSize(decisionCount);
     }
 
     @Test
@@ -210,6 +244,16 @@ class PartitionOutageTest extends LargeFleetFixture {
                 .doesNotContain(DecisionKind.ADVANCE, DecisionKind.PROMOTE);
         simulation.getNetwork().heal();
         runWithoutRobotsOn(model, Duration.ofMinutes(1));
+    }
+
+    private void restartControllersDuringOutage() {
+        cutPort(Port.INGEST_RAFT);
+        cluster.listControllers().forEach(node -> node.getMachine().kill());
+        simulation.runFor(Duration.ofSeconds(20));
+    }
+
+    private static void submitTakeover(VirtualRobot robot) {
+        robot.getRobot().submitReport(new HealthReport(0, true, 0, 0, 1, 0, 0));
     }
 
     private VirtualModel promoteModel() {

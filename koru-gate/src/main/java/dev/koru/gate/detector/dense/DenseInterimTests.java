@@ -231,7 +231,7 @@ public final class DenseInterimTests implements Detector {
 
     private long countUnpublishedCohorts(Experiment experiment) {
         return Arrays.stream(experiment.getPeriod().getDraw().getCohorts())
-                .filter(cohort -> !context.observations.getCohort(cohort).isKnown())
+                .filter(cohort -> !context.observations.getCohort(cohort).isPublished())
                 .count();
     }
 
