@@ -18,6 +18,9 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="conformance", description=__doc__)
     parser.add_argument("--model", type=Path, required=True, help="a model that COMMAND can load")
     parser.add_argument(
+        "--component", default="main", help="the component that COMMAND serves (default: main)"
+    )
+    parser.add_argument(
         "--timeout-seconds", type=float, default=20, help="the limit of each step (default: 20)"
     )
     parser.add_argument(
@@ -43,7 +46,11 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> None:
     arguments = parse_arguments()
     ControlProcessFixture.options = Options(
-        arguments.command, arguments.model, arguments.timeout_seconds, arguments.safe_point_seconds
+        arguments.command,
+        arguments.component,
+        arguments.model,
+        arguments.timeout_seconds,
+        arguments.safe_point_seconds,
     )
     cases = [AssignmentTest, ConnectionTest, SocketPathTest]
     if not arguments.skip_blocked_loads:

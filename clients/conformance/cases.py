@@ -69,7 +69,7 @@ class AssignmentTest(ControlProcessFixture):
         self.assertEqual(self.agent.wait_for_message("running", revert_sequence=1)["digest"], OLD)
 
     def test_returns_to_the_retained_model_without_reading_its_file(self) -> None:
-        if {"type": "attach", "version": 1} in self.agent.messages:
+        if self.get_attach_message()["version"] == 1:
             self.skipTest("version 1 has no retained model")
         self.activate_new_model()
         self.send_assignment(fallback_digest=NEW, retained_digest=OLD, revert_sequence=1)
@@ -84,6 +84,15 @@ class ConnectionTest(ControlProcessFixture):
         self.agent.accept_connection()
         self.agent.send_message("error", message="a control process is already attached")
         self.agent.wait_for_message("attach")
+
+    def test_every_attach_names_the_component(self) -> None:
+        attach_messages = [self.get_attach_message()]
+        self.agent.accept_connection()
+        attach_messages.append(self.get_attach_message())
+        self.agent.send_message("error", message="a control process is already attached")
+        attach_messages.append(self.agent.wait_for_message("attach"))
+        components = {message.get("component", "main") for message in attach_messages}
+        self.assertEqual(components, {self.options.component})
 
     def test_names_the_running_model_only_to_an_agent_that_accepts_it(self) -> None:
         self.activate_new_model()

@@ -8,7 +8,7 @@ import unittest
 from dataclasses import dataclass
 from pathlib import Path
 
-from fake_agent import FakeAgent, get_boot_time_millis
+from fake_agent import FakeAgent, Message, get_boot_time_millis
 
 OLD, NEW, OTHER = ("a" * 64, "b" * 64, "c" * 64)
 
@@ -16,6 +16,7 @@ OLD, NEW, OTHER = ("a" * 64, "b" * 64, "c" * 64)
 @dataclass(frozen=True)
 class Options:
     command: list[str]
+    component: str
     model: Path
     timeout_seconds: float
     safe_point_seconds: float
@@ -53,6 +54,10 @@ class ControlProcessFixture(unittest.TestCase):
         self.process.terminate()
         self.agent.wait_for_message("detach")
         self.assertEqual(self.process.wait(self.options.timeout_seconds), 0, "the exit code")
+
+    def get_attach_message(self) -> Message:
+        """Return the first attach request of the current connection."""
+        return next(message for message in self.agent.messages if message["type"] == "attach")
 
     def send_assignment(self, **fields: object) -> None:
         defaults = dict(fallback_digest=OLD, preload_digest=None, permit=None, revert_sequence=0)

@@ -53,16 +53,21 @@ void pick_item(koru_runner *runner, double mass) {
 }  // namespace
 
 int main(int argument_count, char **arguments) {
-    if (argument_count != 2) {
-        std::cerr << "usage: picker CONTROL_SOCKET\n";
+    if (argument_count != 2 && argument_count != 3) {
+        std::cerr << "usage: picker CONTROL_SOCKET [COMPONENT]\n";
         return 2;
     }
     koru_callbacks callbacks{};
     callbacks.load_model = load_model;
     callbacks.unload_model = [](void *model, void *) { delete static_cast<GripModel *>(model); };
     callbacks.stop_robot = [](const char *reason, void *) { std::cout << "stopped: " << reason << std::endl; };
-    std::unique_ptr<koru_runner, decltype(&koru_close_runner)> runner(koru_create_runner(arguments[1], &callbacks),
-                                                                      koru_close_runner);
+    const char *component = argument_count == 3 ? arguments[2] : "main";
+    std::unique_ptr<koru_runner, decltype(&koru_close_runner)> runner(
+        koru_create_component_runner(arguments[1], component, &callbacks), koru_close_runner);
+    if (!runner) {
+        std::cerr << "COMPONENT " << component << " is not a valid name\n";
+        return 2;
+    }
     for (int signal_number : {SIGINT, SIGTERM}) {
         std::signal(signal_number, [](int) { terminated = 1; });
     }

@@ -32,6 +32,7 @@ typedef struct {
 
 struct koru_connection {
     char *socket_path;
+    char *component;
     const koru_callbacks *callbacks;
     koru_socket socket;
     int64_t next_attempt_millis;
@@ -205,9 +206,11 @@ static void flush_queue(koru_connection *connection, int64_t deadline_millis) {
     }
 }
 
-koru_connection *koru_create_connection(const char *socket_path, const koru_callbacks *callbacks) {
+koru_connection *koru_create_connection(const char *socket_path, const char *component,
+                                        const koru_callbacks *callbacks) {
     koru_connection *connection = require_allocation(calloc(1, sizeof *connection));
     connection->socket_path = require_allocation(strdup(socket_path));
+    connection->component = require_allocation(strdup(component));
     connection->callbacks = callbacks;
     connection->owner_id = getpid();
     uint64_t client_id = (uint64_t)get_boot_time_millis();
@@ -240,6 +243,7 @@ void koru_destroy_connection(koru_connection *connection) {
     }
     koru_close_socket(&connection->socket);
     free(connection->socket_path);
+    free(connection->component);
     free(connection->received.bytes);
     free(connection->unsent.bytes);
     free(connection);
@@ -257,6 +261,16 @@ bool koru_is_awaiting_assignment(const koru_connection *connection) {
     return connection->socket.open && !connection->attached && !connection->attach_refused;
 }
 
+static void send_attach(koru_connection *connection) {
+    cJSON *message = koru_create_message("attach");
+    require_allocation(cJSON_AddNumberToObject(message, "version", PROTOCOL_VERSION));
+    /* An agent without components refuses the field. */
+    if (strcmp(connection->component, KORU_MAIN_COMPONENT) != 0) {
+        require_allocation(cJSON_AddStringToObject(message, "component", connection->component));
+    }
+    koru_send_message(connection, message);
+}
+
 bool koru_try_attach(koru_connection *connection) {
     int64_t now_millis = get_boot_time_millis();
     if ((connection->socket.open && !connection->attach_refused) || now_millis < connection->next_attempt_millis) {
@@ -268,7 +282,7 @@ bool koru_try_attach(koru_connection *connection) {
     if (is_new_connection) {
         open_connection(connection);
     }
-    send_number(connection, "attach", "version", PROTOCOL_VERSION);
+    send_attach(connection);
     if (is_new_connection) {
         /* Before the answer to attach, an earlier agent's refusal would look like that answer. */
         resume_reports(connection);

@@ -7,7 +7,10 @@
 
 typedef struct koru_connection koru_connection;
 
-koru_connection *koru_create_connection(const char *socket_path, const koru_callbacks *callbacks);
+#define KORU_MAIN_COMPONENT "main"
+
+koru_connection *koru_create_connection(const char *socket_path, const char *component,
+                                        const koru_callbacks *callbacks);
 
 /* Detaches first. The reports that the agent does not save in time become a gap. */
 void koru_destroy_connection(koru_connection *connection);

@@ -1,6 +1,7 @@
 #include "koru/runner.h"
 
 #include <errno.h>
+#include <string.h>
 
 #include "loader.h"
 #include "support.h"
@@ -9,6 +10,8 @@ enum { WAIT_MILLIS = 500, WAIT_PERIOD_MILLIS = 10000, SAFE_POINT_PERIOD_MILLIS =
 
 /* After this long without a read, renewals may have filled the socket's buffer. */
 enum { BACKLOG_TIMEOUT_MILLIS = 30000 };
+
+enum { MAX_COMPONENT_LENGTH = 32 };
 
 static const koru_digest NO_MODEL;
 
@@ -148,15 +151,25 @@ static cJSON *name_model(const koru_runner *runner, cJSON *report) {
     return report;
 }
 
+static bool is_valid_component(const char *name) {
+    return name != NULL && name[0] >= 'a' && name[0] <= 'z' && strlen(name) <= MAX_COMPONENT_LENGTH &&
+           name[strspn(name, "abcdefghijklmnopqrstuvwxyz0123456789-_")] == '\0';
+}
+
 koru_runner *koru_create_runner(const char *socket_path, const koru_callbacks *callbacks) {
-    if (socket_path == NULL || callbacks == NULL || callbacks->load_model == NULL || callbacks->unload_model == NULL ||
-        callbacks->stop_robot == NULL) {
+    return koru_create_component_runner(socket_path, KORU_MAIN_COMPONENT, callbacks);
+}
+
+koru_runner *koru_create_component_runner(const char *socket_path, const char *component,
+                                          const koru_callbacks *callbacks) {
+    if (socket_path == NULL || !is_valid_component(component) || callbacks == NULL || callbacks->load_model == NULL ||
+        callbacks->unload_model == NULL || callbacks->stop_robot == NULL) {
         errno = EINVAL;
         return NULL;
     }
     koru_runner *runner = require_allocation(calloc(1, sizeof *runner));
     runner->callbacks = *callbacks;
-    runner->connection = koru_create_connection(socket_path, &runner->callbacks);
+    runner->connection = koru_create_connection(socket_path, component, &runner->callbacks);
     runner->loader = (koru_loader){.callbacks = &runner->callbacks, .connection = runner->connection};
     return runner;
 }

@@ -293,6 +293,12 @@ int main(void) {
     assert(bind(server, (const struct sockaddr *)&ADDRESS, sizeof ADDRESS) == 0 && listen(server, 1) == 0);
     char stop_reason[64] = "";
     koru_callbacks callbacks = {load_model, unload_model, stop_robot, NULL, stop_reason};
+    const char *invalid_components[] = {NULL, "", "1st", "Arm", "arm/left", "a23456789012345678901234567890123"};
+    for (size_t index = 0; index < sizeof invalid_components / sizeof invalid_components[0]; index++) {
+        errno = 0;
+        assert(koru_create_component_runner(ADDRESS.sun_path, invalid_components[index], &callbacks) == NULL);
+        assert(errno == EINVAL);
+    }
     koru_runner *runner = koru_create_runner(ADDRESS.sun_path, &callbacks);
     assert(koru_select_model(runner) == NULL);
     int agent = accept(server, NULL, NULL);

@@ -77,9 +77,12 @@ def run_control_loop(
 
 
 def run_picker(
-    socket_path: Path, loader: Callable[[Path | None], ForceModel], pick_millis: int
+    socket_path: Path,
+    loader: Callable[[Path | None], ForceModel],
+    pick_millis: int,
+    component: str = "main",
 ) -> None:
-    runner = ModelRunner(socket_path, loader, stop_robot)
+    runner = ModelRunner(socket_path, loader, stop_robot, component)
     logging.basicConfig()
     # An exception from a handler would be lost if it interrupted the finalizer of a model.
     exit_requested = threading.Event()
@@ -93,8 +96,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("socket", type=Path, help="the agent's control.sock")
     parser.add_argument("--pick-millis", type=int, default=100, help="the duration of one pick")
+    parser.add_argument("--component", default="main", help="the component whose model it runs")
     arguments = parser.parse_args()
-    run_picker(arguments.socket, load_model, arguments.pick_millis)
+    run_picker(arguments.socket, load_model, arguments.pick_millis, arguments.component)
 
 
 if __name__ == "__main__":

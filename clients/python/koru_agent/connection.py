@@ -4,6 +4,7 @@ import contextlib
 import json
 import logging
 import os
+import re
 import select
 import socket
 import time
@@ -15,6 +16,7 @@ from typing import Any
 from koru_agent.messages import HealthReport, Message, get_boot_time_millis
 
 PROTOCOL_VERSION = 2
+MAIN_COMPONENT = "main"
 # The agent listens here while its directory is read-only.
 FALLBACK_SUFFIX = ".fallback"
 # The next agent reads the gaps in this directory.
@@ -59,8 +61,15 @@ def _encode_message(message: Message) -> bytes:
 class AgentConnection:
     """Declares the reports that the agent did not confirm as a gap on the next connection."""
 
-    def __init__(self, socket_path: Path) -> None:
+    def __init__(self, socket_path: Path, component: str = MAIN_COMPONENT) -> None:
+        if not re.fullmatch("[a-z][a-z0-9_-]{0,31}", component):
+            raise ValueError(
+                f"component {component!r} must have 1 to 32 lowercase letters, digits, '-' or '_',"
+                " and begin with a letter"
+            )
         self._socket_path = socket_path
+        # An agent without components refuses the field.
+        self._component_field = {} if component == MAIN_COMPONENT else {"component": component}
         self._socket: socket.socket | None = None
         self._next_attempt_time = 0.0
         self._received = bytearray()
@@ -94,7 +103,7 @@ class AgentConnection:
         is_new_connection = self._socket is None
         if is_new_connection:
             self._open_socket()
-        self.send_message({"type": "attach", "version": PROTOCOL_VERSION})
+        self.send_message({"type": "attach", "version": PROTOCOL_VERSION, **self._component_field})
         if is_new_connection:
             # Before the answer to attach, an earlier agent's refusal would look like that answer.
             self._resume_reports()

@@ -8,7 +8,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Generic
 
-from koru_agent.connection import AgentConnection
+from koru_agent.connection import MAIN_COMPONENT, AgentConnection
 from koru_agent.loader import Model, ModelLoader
 from koru_agent.messages import Assignment, HealthReport, create_safe_point, get_boot_time_millis
 
@@ -28,6 +28,8 @@ class ModelRunner(Generic[Model]):
     load_model runs on a background thread, so a slow load never delays a revert, provided that it
     releases the global interpreter lock. It receives None for an installed model that the agent
     has no file of. The known-good model stays loaded.
+
+    A runner serves one component. A robot can have one runner for each, in any of its processes.
     """
 
     def __init__(
@@ -35,8 +37,9 @@ class ModelRunner(Generic[Model]):
         socket_path: Path,
         load_model: Callable[[Path | None], Model],
         stop_robot: Callable[[str], None],
+        component: str = MAIN_COMPONENT,
     ) -> None:
-        self._connection = AgentConnection(socket_path)
+        self._connection = AgentConnection(socket_path, component)
         self._loader = ModelLoader(load_model, self._connection.send_message)
         self._stop_robot = stop_robot
         self._assignment = Assignment()

@@ -104,6 +104,15 @@ class ModelRunnerTest(unittest.TestCase):
         permit = {"digest": "new", "grant_deadline_millis": 1000, "lease_deadline_millis": 5000}
         self.send_assignment(preload_digest="new", permit=permit)
 
+    def test_main_component_attaches_as_with_an_agent_without_components(self) -> None:
+        first_line = self.agent.recv(65536).split(b"\n")[0]
+        self.assertEqual(json.loads(first_line), {"type": "attach", "version": 2})
+
+    def test_invalid_component_is_refused(self) -> None:
+        for component in ("", "1st", "Arm", "arm/left", "arm\n", "a" * 33):
+            with self.assertRaisesRegex(ValueError, "component .* must have"):
+                ModelRunner(self.directory / "socket", load_model, print, component)
+
     def test_candidate_runs_until_the_lease_deadline(self) -> None:
         self.grant_new_model()
         self.assertEqual(self.runner.select_model(), "new model")

@@ -53,6 +53,12 @@ typedef struct {
 /* Copies its arguments. Returns NULL and sets errno to EINVAL if a required one is NULL. The agent need not run yet. */
 koru_runner *koru_create_runner(const char *socket_path, const koru_callbacks *callbacks);
 
+/* Like koru_create_runner, which serves the component "main". A robot can have one runner for each component, in any of
+ * its processes. A name has 1 to 32 lowercase letters, digits, '-' or '_', and begins with a letter, or errno is
+ * EINVAL. */
+koru_runner *koru_create_component_runner(const char *socket_path, const char *component,
+                                          const koru_callbacks *callbacks);
+
 /* Returns the model to run, or NULL to keep the robot still. Call it at every safe point. The model stays loaded until
  * the next call, koru_report_failure or koru_close_runner. It waits up to 0.5 s for the agent, at most once in 10 s. */
 void *koru_select_model(koru_runner *runner);

@@ -11,9 +11,8 @@ import dev.koru.agent.report.ReportContext;
 import dev.koru.agent.report.ReportSource;
 import dev.koru.agent.report.ReportSpool;
 import dev.koru.agent.storage.AgentState;
-import dev.koru.agent.storage.ModelSlot;
 import dev.koru.agent.storage.SpoolBlock;
-import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.Capability;
@@ -30,11 +29,14 @@ import dev.koru.runtime.Network;
 import dev.koru.runtime.NodeAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a robot's agent. It has no threads and does no I/O of its own, so the daemon and the simulators run the
@@ -50,8 +52,7 @@ public final class Agent {
     private final ReportSpool spool;
     private final FrameSender sender;
     private final ReportCollector collector;
-    private final ModelSupervisor supervisor;
-    private final ReportAttributor attributor;
+    private final ComponentSet components;
     private LongConsumer saveListener = sequence -> {};
     private long statusRefreshMillis = Long.MIN_VALUE;
 
@@ -75,29 +76,22 @@ public final class Agent {
                 ports.storage(), config.spoolCapacityBytes(), sequence -> saveListener.accept(sequence));
         sender = new FrameSender(eventLoop, random, spool, link::sendFrame);
         collector = new ReportCollector(eventLoop, random, bootId, spool, sender);
-        supervisor = new ModelSupervisor(eventLoop, random, config, ports, new SupervisorListener());
-        sender.setFailureListener(bootId, supervisor::recordUndeliveredSignals);
-        AgentState state = supervisor.getState();
-        long knownGoodModelId = ModelDigests.toModelId(state.getKnownGood().getDigest());
-        boolean revertsPreviousModel =
-                state.hasRunningModelId() && ports.controlProcess().isPreviousRevertRunning();
-        attributor = new ReportAttributor(revertsPreviousModel ? state.getRunningModelId() : knownGoodModelId);
-        if (state.hasRunningModelId() && state.getRunningModelId() != knownGoodModelId) {
-            attributor.setPreviousCandidate(state.getRunningModelId(), state.getRunningRolloutId());
-        }
-        collector.setModel(attributor.getRunningSource(), false);
+        components = new ComponentSet(eventLoop, random, config, ports, new ComponentListener());
+        sender.setFailureListener(bootId, components.getMainSupervisor()::recordUndeliveredSignals);
+        collector.setModel(getRunningSource(), false);
         applyDirective();
     }
 
-    /** Assigns the known-good model to the control process, and connects to a gateway. */
+    /** Assigns the known-good models to the control processes, and connects to a gateway. */
     public void start() {
-        supervisor.start();
+        components.start();
         link.start();
     }
 
     /** Tells the gate of the stop, disconnects, and runs {@code onDurable} once all is saved. Only backlogs and gaps may follow. */
     public void stop(Runnable onDurable) {
-        AtomicInteger pendingStepCount = new AtomicInteger(2);
+        AtomicInteger pendingStepCount =
+                new AtomicInteger(components.getComponents().size() + 1);
         Runnable onStepDone = () -> {
             if (pendingStepCount.decrementAndGet() == 0) {
                 link.stop();
@@ -106,13 +100,18 @@ public final class Agent {
             }
         };
         sender.markStopping();
-        supervisor.stop(onStepDone);
+        components.stop(onStepDone);
         sender.awaitSummaries(STOP_TIMEOUT, () -> spool.saveBlocks(onStepDone));
     }
 
     /** Sets the fields of the status that describe the installation, such as the agent's version. */
     public void setInstallation(RobotStatus installation) {
         sender.setInstallation(installation);
+    }
+
+    /** Adds a component unless it exists, or throws {@link IllegalArgumentException} if there are too many. */
+    public void openComponent(String component) {
+        components.openComponent(component);
     }
 
     /** Returns why the robot has no working connection. */
@@ -122,27 +121,44 @@ public final class Agent {
 
     /** Records a report that ends now, under the running model. Reports are numbered from 1 in submission order. */
     public void submitReport(HealthReport report) {
-        addReport(report, eventLoop.getTimeMillis(), attributor.getRunningSource());
+        addReport(report, eventLoop.getTimeMillis(), (name, attributor) -> attributor.getRunningSource());
     }
 
-    /** Records a report that may have waited for the agent, under the model that a {@link ReportAttributor} finds for it. */
+    /** Records a report whose {@code context} holds for every component. */
     public void submitReport(HealthReport report, ReportContext context) {
-        addReport(report, context.endMillis(), attributor.findSource(report, context));
+        submitReport(report, context.endMillis(), component -> context);
+    }
+
+    /**
+     * Records a report that may have waited for the agent, under the models that each component's {@link ReportAttributor} finds.
+     *
+     * @param contexts takes a component's wire name
+     */
+    public void submitReport(HealthReport report, long endMillis, Function<String, ReportContext> contexts) {
+        addReport(report, endMillis, (name, attributor) -> attributor.findSource(report, contexts.apply(name)));
     }
 
     /** See {@link ModelSupervisor#placeHold}. The caller has verified the origin of {@code request}. */
     public HoldResult placeHold(Hold request) {
-        return supervisor.placeHold(request);
+        return components
+                .findComponent(request.getComponent())
+                .map(component -> component.getSupervisor().placeHold(request))
+                .orElse(new HoldResult(HoldResult.Outcome.NOT_ASSIGNED, request));
     }
 
     /** Returns the holds that no directive has released. */
     public List<Hold> listHolds() {
-        return supervisor.getState().getHoldsList();
+        return components.getComponents().stream()
+                .flatMap(
+                        component -> component
+                                .labelHolds(component.getSupervisor().getState().getHoldsList())
+                                .stream())
+                .toList();
     }
 
     /** Runs {@code onDurable} once the holds of {@code component} are durable. */
     public void saveHolds(String component, Runnable onDurable) {
-        supervisor.saveState(onDurable);
+        components.findComponent(component).orElseThrow().getSupervisor().saveState(onDurable);
     }
 
     /** Records adjacent past reports, the last of which ends now. They are stored, and the gate does not read them. */
@@ -198,14 +214,17 @@ public final class Agent {
         return bootId;
     }
 
+    /** Returns the status of all components, including those that the cluster does not know. */
     public RobotStatus getStatus() {
-        supervisor.refreshStatus();
-        return supervisor.getStatus();
+        forEachSupervisor(ModelSupervisor::refreshStatus);
+        return components.createLocalStatus();
     }
 
     /** Returns the name of a model, if the cluster has named it since the agent's start and still does. */
     public Optional<String> findModelName(long modelId) {
-        return supervisor.findModelName(modelId);
+        return components.getComponents().stream()
+                .flatMap(component -> component.getSupervisor().findModelName(modelId).stream())
+                .findFirst();
     }
 
     /** Returns the connected gateway, once it has sent its directive. */
@@ -215,7 +234,7 @@ public final class Agent {
 
     /** Returns the stable id of the robot's cohort, once a directive has named it. */
     public Optional<Integer> findStableCohortId() {
-        return Optional.of(supervisor.getState())
+        return Optional.of(components.getMainSupervisor().getState())
                 .filter(state -> state.hasSiteId())
                 .map(state -> state.getCohortId());
     }
@@ -224,21 +243,36 @@ public final class Agent {
         return spool.getReportCount();
     }
 
-    private void addReport(HealthReport report, long endMillis, ReportSource source) {
-        collector.addReport(report, endMillis, source);
-        if (!source.attribution().getAmbiguous()) {
-            supervisor.evaluateGuards(report, source.modelId(), endMillis);
-        }
+    private void addReport(
+            HealthReport report, long endMillis, BiFunction<String, ReportAttributor, ReportSource> findSource) {
+        Map<String, ReportSource> sources = components.collectSources(findSource);
+        collector.addReport(report, endMillis, ReportSource.combine(sources));
+        sources.forEach((name, source) -> {
+            if (!source.attribution().getAmbiguous()) {
+                components
+                        .findComponent(name)
+                        .orElseThrow()
+                        .getSupervisor()
+                        .evaluateGuards(report, source.modelId(), endMillis);
+            }
+        });
+    }
+
+    private ReportSource getRunningSource() {
+        return ReportSource.combine(components.collectSources((name, attributor) -> attributor.getRunningSource()));
+    }
+
+    private void forEachSupervisor(Consumer<ModelSupervisor> action) {
+        components.getComponents().forEach(component -> action.accept(component.getSupervisor()));
     }
 
     private void applyDirective() {
-        attributor.applyDesiredState(supervisor.getDesiredState());
-        if (supervisor.getState().hasSiteId()) {
-            collector.setSite(new SpoolBlock.Site(
-                    supervisor.getState().getSiteId(),
-                    supervisor.getState().getSiteName(),
-                    supervisor.getState().getCohortId() + 1));
+        AgentState state = components.getMainSupervisor().getState();
+        if (state.hasSiteId()) {
+            collector.setSite(new SpoolBlock.Site(state.getSiteId(), state.getSiteName(), state.getCohortId() + 1));
         }
+        // A directive can register a component without changing its status.
+        sender.setStatus(components.createPublishedStatus());
     }
 
     private final class LinkListener implements GatewayLink.Listener {
@@ -247,25 +281,27 @@ public final class Agent {
             Hello.Builder hello = Hello.newBuilder()
                     .setBootId(bootId)
                     .addCapabilities(Capability.CAPABILITY_ACTIVATIONS)
-                    .setHighestStamp(supervisor.getState().getHighestStamp());
-            ModelSlot knownGood = supervisor.getState().getKnownGood();
-            if (knownGood.hasCohortId()) {
-                hello.getPromotionBuilder()
-                        .setStableCohortId(knownGood.getCohortId())
-                        .setDigest(knownGood.getDigest())
-                        .setRolloutId(knownGood.getRolloutId());
+                    .addCapabilities(Capability.CAPABILITY_COMPONENTS)
+                    .setHighestStamp(components.getMainSupervisor().getState().getHighestStamp());
+            for (Component component : components.getComponents()) {
+                component
+                        .findPromotion()
+                        .ifPresent(
+                                component.getName().equals(Components.MAIN)
+                                        ? hello::setPromotion
+                                        : hello::addComponentPromotions);
             }
             return hello;
         }
 
         @Override
         public List<RevertOrder> listHeldOrders() {
-            return supervisor.getState().getHeldOrdersList();
+            return components.listHeldOrders();
         }
 
         @Override
         public void onDirectiveUpdate(DirectiveUpdate update) {
-            supervisor.onDirectiveUpdate(update);
+            components.onDirectiveUpdate(update);
             applyDirective();
         }
 
@@ -289,51 +325,57 @@ public final class Agent {
                 collector.getActivationCounter().onAcknowledgement(acknowledgement);
                 if (eventLoop.getTimeMillis() >= statusRefreshMillis) {
                     statusRefreshMillis = eventLoop.getTimeMillis() + STATUS_PERIOD_MILLIS;
-                    supervisor.refreshStatus();
+                    forEachSupervisor(ModelSupervisor::refreshStatus);
                 }
                 if (acknowledgement.getPing() != 0) {
-                    supervisor.onQueueingDelay(link.getQueueingDelayMillis());
+                    forEachSupervisor(supervisor -> supervisor.onQueueingDelay(link.getQueueingDelayMillis()));
                     sender.onQueueingDelay(link.getQueueingDelayMillis());
                 }
                 sender.onAcknowledgement(acknowledgement);
                 if (current) {
                     sender.findSendTime(acknowledgement.getLeaseNonce())
-                            .ifPresent(sendTimeMillis -> supervisor.onContact(acknowledgement, sendTimeMillis));
+                            .ifPresent(sendTimeMillis -> components
+                                    .getComponents()
+                                    .forEach(component -> component.onContact(acknowledgement, sendTimeMillis)));
                 }
             } else if (message.hasGrant()) {
-                supervisor.onGrant(message.getGrant());
+                components.onGrant(message.getGrant());
                 applyDirective();
             } else if (message.hasGrantRefusal()) {
-                supervisor.onGrantRefusal(message.getGrantRefusal());
+                forEachSupervisor(supervisor -> supervisor.onGrantRefusal(message.getGrantRefusal()));
             }
         }
     }
 
-    private final class SupervisorListener implements ModelSupervisor.Listener {
+    private final class ComponentListener implements Component.Listener {
         @Override
         public void onGrantRequest(GrantRequest request) {
             link.sendGrantRequest(request);
         }
 
         @Override
-        public void onStatus(RobotStatus status) {
-            sender.setStatus(status);
+        public void onStatusChanged() {
+            sender.setStatus(components.createPublishedStatus());
         }
 
         @Override
-        public void onModelChanged(@Nullable String digest, boolean granted, boolean betweenReports) {
-            attributor.setRunningModel(digest, betweenReports, eventLoop.getTimeMillis());
-            collector.setModel(attributor.getRunningSource(), granted);
+        public void onModelChanged(boolean granted) {
+            collector.setModel(getRunningSource(), granted);
         }
 
         @Override
         public void onSignal(Summary.Builder signal) {
-            collector.addSignal(signal);
+            // A cluster that predates components would count the signal for the main one.
+            if (components.isRegistered(signal.getComponent())) {
+                collector.addSignal(signal);
+            }
         }
 
         @Override
-        public void onHolds(List<Hold> holds) {
-            sender.setHolds("", holds);
+        public void onHolds(String component, List<Hold> holds) {
+            if (components.isRegistered(component)) {
+                sender.setHolds(component, holds);
+            }
         }
     }
 }

@@ -2,8 +2,11 @@ package dev.koru.agent;
 
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.ClusterAddresses;
+import dev.koru.protocol.wire.ComponentState;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
+import dev.koru.protocol.wire.GrantRequest;
+import dev.koru.protocol.wire.Hello;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.ReportFrame;
@@ -17,6 +20,8 @@ import dev.koru.testkit.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -33,6 +38,9 @@ public final class FakeCluster {
     public final List<FakeGateway> gateways = new ArrayList<>();
     public final List<ReportFrame> frames = new ArrayList<>();
     public final List<RevertOrder> revertOrders = new ArrayList<>();
+    public final List<GrantRequest> grantRequests = new ArrayList<>();
+    public final List<String> unrenewedComponents = new ArrayList<>();
+    public Hello lastHello;
     public final List<Long> settledOrderIds = new ArrayList<>();
     public final ClusterAddresses.Builder addresses = ClusterAddresses.newBuilder();
     public Directive directive = Directive.newBuilder()
@@ -98,6 +106,18 @@ public final class FakeCluster {
 
     public void publishState(DesiredState desired) {
         publishDirective(directive.toBuilder().setDesired(desired));
+    }
+
+    public void publishState(String component, DesiredState desired) {
+        Map<String, ComponentState> states = new TreeMap<>();
+        directive.getComponentsList().forEach(state -> states.put(state.getComponent(), state));
+        states.put(
+                component,
+                ComponentState.newBuilder()
+                        .setComponent(component)
+                        .setDesired(desired)
+                        .build());
+        publishDirective(directive.toBuilder().clearComponents().addAllComponents(states.values()));
     }
 
     public void publishDirective(Directive.Builder next) {

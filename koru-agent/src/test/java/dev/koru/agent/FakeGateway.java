@@ -4,6 +4,7 @@ import dev.koru.protocol.Services;
 import dev.koru.protocol.report.FrameDecoder;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Acknowledgement;
+import dev.koru.protocol.wire.Capability;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.DirectiveUpdate;
@@ -89,6 +90,10 @@ public final class FakeGateway {
                         .setAddresses(cluster.addresses)
                         .addAllRevertOrders(cluster.revertOrders)
                         .addAllSettledOrderIds(cluster.settledOrderIds)
+                        .addAllCapabilities(
+                                directive.getComponentsCount() > 0
+                                        ? List.of(Capability.CAPABILITY_COMPONENTS)
+                                        : List.of())
                         .setQuiet(quiet)
                         .setRegion(region)
                         .setDegraded(degraded))
@@ -116,6 +121,11 @@ public final class FakeGateway {
                     .setLeaseNonce(frame.getLeaseNonce())
                     .setLeaseRolloutId(desired.hasCandidate() ? desired.getRolloutId() : 0)
                     .setHealthySeconds((int) ((eventLoop.getTimeMillis() - healthySinceMillis) / 1000));
+            cluster.directive.getComponentsList().stream()
+                    .filter(state -> state.getDesired().hasCandidate()
+                            && !cluster.unrenewedComponents.contains(state.getComponent()))
+                    .forEach(state -> acknowledgement.putComponentLeaseRolloutIds(
+                            state.getComponent(), state.getDesired().getRolloutId()));
         }
         return acknowledgement.build();
     }
@@ -197,6 +207,7 @@ public final class FakeGateway {
                         .build());
             } else if (message.hasHello()) {
                 cluster.helloCount++;
+                cluster.lastHello = message.getHello();
                 standby = message.getHello().getStandby();
                 eventLoop.schedule(cluster.helloDelay, this::admitRobot);
             } else if (message.hasFrame()) {
@@ -216,9 +227,11 @@ public final class FakeGateway {
             } else if (cluster.granting && !degraded) {
                 cluster.grantCount++;
                 GrantRequest request = message.getGrantRequest();
+                cluster.grantRequests.add(request);
                 Grant grant = Grant.newBuilder()
                         .setNonce(request.getNonce())
                         .setDigest(request.getDigest())
+                        .setComponent(request.getComponent())
                         .setDirective(cluster.directive)
                         .build();
                 eventLoop.schedule(

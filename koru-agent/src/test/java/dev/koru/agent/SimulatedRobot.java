@@ -6,20 +6,26 @@ import dev.koru.agent.control.ControlProcess;
 import dev.koru.agent.control.MemoryControlProcess;
 import dev.koru.agent.fencing.SignatureVerifier;
 import dev.koru.agent.link.GatewaySource;
+import dev.koru.agent.model.ModelSource;
 import dev.koru.agent.storage.DiskStorage;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.RobotStatus.Condition;
+import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.Network;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.testkit.SimulatedMachine;
+import dev.koru.transfer.ModelDownloader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -54,6 +60,17 @@ public final class SimulatedRobot {
     public EventLoop eventLoop;
     public MemoryControlProcess control;
 
+    /** The installed models of the configured components, by wire name. */
+    public final Map<String, String> installedDigests =
+            new HashMap<>(Map.of(Components.MAIN, FakeCluster.MODEL_A.getDigest()));
+
+    /** The processes of the components other than the main one, and the digests to which each has switched. */
+    public final Map<String, MemoryControlProcess> componentControls = new HashMap<>();
+
+    public final Map<String, List<String>> componentSwitches = new HashMap<>();
+    public List<String> retainedDigests = List.of();
+    public final Map<String, List<String>> baseDigestsByModel = new HashMap<>();
+
     private final FakeCluster cluster;
 
     public SimulatedRobot(FakeCluster cluster, String name) {
@@ -80,8 +97,8 @@ public final class SimulatedRobot {
         this.eventLoop = eventLoop;
         List<NodeAddress> gateways =
                 gatewayHosts.stream().map(name -> new NodeAddress("", name, 0)).toList();
-        AgentConfig config = new AgentConfig(
-                gateways, FakeCluster.MODEL_A.getDigest(), spoolCapacityBytes, AgentConfig.DEFAULT_REVERT_TIMEOUT);
+        AgentConfig config =
+                new AgentConfig(gateways, installedDigests, spoolCapacityBytes, AgentConfig.DEFAULT_REVERT_TIMEOUT);
         try {
             DiskStorage storage = new DiskStorage(environment, eventLoop, environment.createWorker("storage"));
             agent = new Agent(
@@ -91,11 +108,10 @@ public final class SimulatedRobot {
                     config,
                     new AgentPorts(
                             storage,
-                            (manifest, listener) -> {
-                                fetchedDigests.add(manifest.getDigest());
-                                return eventLoop.schedule(fetchTime.apply(manifest), listener::onStored);
-                            },
-                            controlFactory.apply(eventLoop),
+                            new TimedModelSource(eventLoop),
+                            component -> component.equals(Components.MAIN)
+                                    ? controlFactory.apply(eventLoop)
+                                    : createComponentControl(component),
                             VERIFIER),
                     gatewaySourceFactory == null
                             ? config::gateways
@@ -139,5 +155,35 @@ public final class SimulatedRobot {
 
     public void assertCondition(Condition expected) {
         assertThat(agent.getStatus().getCondition()).isEqualTo(expected);
+    }
+
+    private ControlProcess createComponentControl(String component) {
+        List<String> switches = componentSwitches.computeIfAbsent(component, name -> new ArrayList<>());
+        componentControls.put(component, new MemoryControlProcess(eventLoop, digest -> {
+            switches.add(digest);
+            return switchTime;
+        }));
+        return componentControls.get(component);
+    }
+
+    private final class TimedModelSource implements ModelSource {
+        private final EventLoop loop;
+
+        TimedModelSource(EventLoop loop) {
+            this.loop = loop;
+        }
+
+        @Override
+        public Cancellable fetchModel(
+                ModelManifest manifest, List<String> baseDigests, ModelDownloader.Listener listener) {
+            fetchedDigests.add(manifest.getDigest());
+            baseDigestsByModel.put(manifest.getDigest(), baseDigests);
+            return loop.schedule(fetchTime.apply(manifest), listener::onStored);
+        }
+
+        @Override
+        public void retainModels(List<String> digests, List<ModelManifest> releases) {
+            retainedDigests = digests;
+        }
     }
 }

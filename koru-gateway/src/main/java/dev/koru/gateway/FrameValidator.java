@@ -2,6 +2,7 @@ package dev.koru.gateway;
 
 import static dev.koru.protocol.report.HealthReport.checkRange;
 
+import dev.koru.protocol.Components;
 import dev.koru.protocol.report.ActivationLimits;
 import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.MetricNames;
@@ -47,7 +48,17 @@ final class FrameValidator {
 
     /** Accepts unknown conditions, which a later agent can send. */
     private static void validateStatus(RobotStatus status) {
-        checkRange("status size", status.getSerializedSize(), MAX_STATUS_BYTES);
+        checkRange("component count", status.getComponentStatusesCount(), RobotLimits.MAX_COMPONENTS - 1);
+        checkRange(
+                "status size",
+                status.getSerializedSize(),
+                MAX_STATUS_BYTES * (1L + status.getComponentStatusesCount()));
+        status.getComponentStatusesMap().forEach((component, componentStatus) -> {
+            if (!Components.isValidName(component) || componentStatus.getComponentStatusesCount() > 0) {
+                throw new IllegalArgumentException("a component's status has an invalid name or further components");
+            }
+            validateStatus(componentStatus);
+        });
         checkRange("cause size", status.getCauseBytes().size(), RobotLimits.MAX_CAUSE_BYTES);
         checkRange("agent_version size", status.getAgentVersionBytes().size(), RobotLimits.MAX_AGENT_VERSION_BYTES);
     }

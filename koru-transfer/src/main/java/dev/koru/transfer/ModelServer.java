@@ -1,6 +1,7 @@
 package dev.koru.transfer;
 
 import com.google.protobuf.ByteString;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.ModelChunk;
 import dev.koru.protocol.wire.ModelChunkRequest;
@@ -33,14 +34,16 @@ import org.slf4j.LoggerFactory;
 /**
  * Serves the models of a store. It runs on one event loop and reads on a worker. At most 64 chunks are in memory;
  * connections with further requests take turns. Above 2,000 connections, new clients are told to retry.
- * A robot's ninth connection closes its oldest one.
+ * A robot's connection beyond the limit closes its oldest one.
  */
 public final class ModelServer {
     private static final Logger LOG = LoggerFactory.getLogger(ModelServer.class);
     private static final int MAX_ACTIVE_REQUESTS = 64;
     private static final int MAX_CONNECTIONS = 2000;
     /** A site cache of feature level 6 downloads this many models at a time. */
-    private static final int MAX_CONNECTIONS_PER_ROBOT = 8;
+
+    /** Each component can download its next model and a fallback. */
+    private static final int MAX_CONNECTIONS_PER_ROBOT = 2 * Components.MAX_COUNT;
 
     private static final int OVERLOAD_RETRY_MILLIS = 10_000;
     private static final int MAX_REQUESTS_PER_CONNECTION = 64;

@@ -31,6 +31,13 @@ final class RevertCommand implements Callable<Integer> {
             description = "Why, for the status and the page. At most 200 bytes.")
     String reason;
 
+    @Option(
+            names = "--component",
+            paramLabel = "NAME",
+            defaultValue = "main",
+            description = "The component whose model to leave. Default: main.")
+    String component;
+
     @Option(names = "--json", description = "Print the result as one JSON object.")
     boolean json;
 
@@ -38,7 +45,7 @@ final class RevertCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         ControlResponse.Held held = ControlSocket.sendRequest(
                 directoryOption.getDirectory().getSocketFile(),
-                new ControlRequest.PlaceHold(reason),
+                new ControlRequest.PlaceHold(reason, component),
                 ControlResponse.Held.class);
         PrintWriter out = command.commandLine().getOut();
         String model = StatusCommand.formatModel(held.heldModel(), held.heldModelId());

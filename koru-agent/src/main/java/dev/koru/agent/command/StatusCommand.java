@@ -51,8 +51,20 @@ final class StatusCommand implements Callable<Integer> {
             out.println("Running model:          " + formatModel(status.runningModel(), status.runningModelId()));
             out.println("Known-good model:       " + formatModel(status.knownGoodModel(), status.knownGoodModelId()));
             out.println("Unacknowledged reports: " + status.unacknowledgedReportCount());
+            status.components().forEach(component -> printComponent(out, component));
         }
         return CommandLine.ExitCode.OK;
+    }
+
+    private static void printComponent(PrintWriter out, ControlResponse.ComponentStatus status) {
+        out.println();
+        out.println("Component:              " + status.component());
+        out.println("Condition:              " + status.condition());
+        if (status.cause() != null) {
+            out.println("Cause:                  " + status.cause());
+        }
+        out.println("Running model:          " + formatModel(status.runningModel(), status.runningModelId()));
+        out.println("Known-good model:       " + formatModel(status.knownGoodModel(), status.knownGoodModelId()));
     }
 
     private void printCacheStatus(CacheStatus status) throws IOException {

@@ -4,28 +4,20 @@ import dev.koru.agent.Agent;
 import dev.koru.agent.AgentConfig;
 import dev.koru.agent.AgentPorts;
 import dev.koru.agent.fencing.SignatureVerifier;
-import dev.koru.agent.local.AttachmentMarker;
+import dev.koru.agent.local.ControlProcesses;
 import dev.koru.agent.local.ControlSocket;
-import dev.koru.agent.local.FingerprintChecker;
 import dev.koru.agent.local.GapFiles;
-import dev.koru.agent.local.HookControlProcess;
-import dev.koru.agent.local.HookRunner;
-import dev.koru.agent.local.Hooks;
-import dev.koru.agent.local.LeaseWatchdog;
-import dev.koru.agent.local.LocalControlProcess;
-import dev.koru.agent.local.ModelChecker;
 import dev.koru.agent.local.ReceiptLedger;
 import dev.koru.agent.local.RequestDispatcher;
 import dev.koru.agent.local.SharedMemoryFile;
-import dev.koru.agent.local.SocketControlProcess;
 import dev.koru.agent.model.ModelDirectory;
 import dev.koru.agent.model.ModelFingerprints;
+import dev.koru.agent.storage.ComponentStates;
 import dev.koru.agent.storage.DiskStorage;
 import dev.koru.agent.storage.SpoolOwner;
 import dev.koru.netty.SystemEnvironment;
 import dev.koru.netty.SystemdNotifier;
 import dev.koru.protocol.wire.RobotStatus;
-import dev.koru.runtime.BlockingCall;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.LocalDisk;
@@ -38,11 +30,13 @@ import dev.koru.transfer.ModelStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,7 +51,7 @@ public final class AgentDaemon implements Closeable {
     private final SystemEnvironment environment;
     private final EventLoop eventLoop;
     private final Agent agent;
-    private final LocalControlProcess control;
+    private final ControlProcesses controls;
     private final SharedMemoryFile ledgerFile;
     private final ControlSocket socket;
 
@@ -104,12 +98,24 @@ public final class AgentDaemon implements Closeable {
                         eventLoop,
                         environment.createWorker("models"),
                         environment.createRandom()));
-        InstalledModel installedModel = new InstalledModel(
-                store, Optional.ofNullable(config.installedModel()).map(directory.root()::resolve));
-        AgentConfig agentConfig =
-                config.toAgentConfig(storage.needsInstalledModel() ? installedModel.importModel() : "");
-        control = createControlProcess(directory, config, createChecker(models, installedModel), fingerprints);
-        AgentPorts ports = new AgentPorts(storage, models, control, new SignatureVerifier(credentials.trustRoots()));
+        Function<String, InstalledModel> installedModels = component ->
+                new InstalledModel(store, config.findInstalledModel(component).map(directory.root()::resolve));
+        ComponentStates states = new ComponentStates(storage, eventLoop);
+        Map<String, String> installedDigests = new HashMap<>();
+        states.getRegisteredComponents().forEach(component -> installedDigests.put(component, ""));
+        for (String component : config.collectComponents().keySet()) {
+            installedDigests.put(
+                    component,
+                    states.openStorage(component).needsInstalledModel()
+                            ? installedModels.apply(component).importModel()
+                            : "");
+        }
+        AgentConfig agentConfig = config.toAgentConfig(installedDigests);
+        controls = new ControlProcessFactory(
+                        directory, config, environment, eventLoop, models, fingerprints, installedModels)
+                .createProcesses(installedDigests.keySet());
+        AgentPorts ports =
+                new AgentPorts(storage, models, controls::openProcess, new SignatureVerifier(credentials.trustRoots()));
         agent = CompletableFuture.supplyAsync(
                         () -> new Agent(eventLoop, network, environment.createRandom(), agentConfig, ports, addresses),
                         eventLoop)
@@ -136,7 +142,7 @@ public final class AgentDaemon implements Closeable {
         socket = ControlSocket.listen(
                 directory.getSocketFile(),
                 eventLoop,
-                new RequestDispatcher(agent, control, ledger, gapFiles, renewer::findFailure));
+                new RequestDispatcher(agent, eventLoop, controls, ledger, gapFiles, renewer::findFailure));
         gapFiles.start();
         renewer.start(
                 environment,
@@ -159,7 +165,7 @@ public final class AgentDaemon implements Closeable {
             CompletableFuture.supplyAsync(
                             () -> {
                                 agent.stop(() -> saved.complete(true));
-                                return control.prepareExit();
+                                return controls.prepareExit();
                             },
                             eventLoop)
                     .join()
@@ -195,37 +201,6 @@ public final class AgentDaemon implements Closeable {
         } catch (IOException e) {
             LOG.error("Cannot write to the data directory: {}", e.toString());
         }
-    }
-
-    private ModelChecker createChecker(ModelDirectory models, InstalledModel installedModel) {
-        Executor worker = environment.createWorker("model-checks");
-        return (digest, onResult) -> BlockingCall.submit(
-                worker,
-                eventLoop,
-                () -> models.verifyModel(digest)
-                        || (installedModel.tryRestoreModel(digest) && models.verifyModel(digest)),
-                onResult,
-                failure -> {
-                    LOG.warn("Cannot read model {}: {}", digest, failure.toString());
-                    onResult.accept(false);
-                });
-    }
-
-    private LocalControlProcess createControlProcess(
-            AgentDirectory directory, DaemonConfig config, ModelChecker checker, ModelFingerprints fingerprints) {
-        Hooks hooks = Objects.requireNonNullElse(config.hooks(), Hooks.NONE);
-        HookRunner hookRunner = new HookRunner(eventLoop, hooks, directory.root(), directory.getModelDirectory());
-        return hooks.activate().isEmpty()
-                ? new SocketControlProcess(
-                        eventLoop,
-                        config.toSocketOptions(
-                                directory.getModelDirectory(),
-                                new LeaseWatchdog(eventLoop, hookRunner),
-                                new AttachmentMarker(
-                                        directory.getAttachmentMarker(), environment.createWorker("attachment"))),
-                        hookRunner,
-                        new FingerprintChecker(fingerprints, checker))
-                : new HookControlProcess(eventLoop, hookRunner, checker, fingerprints, config.resolveLoadTimeout());
     }
 
     private void describeInstallation(Credentials credentials) {

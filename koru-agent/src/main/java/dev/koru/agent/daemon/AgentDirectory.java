@@ -2,6 +2,7 @@ package dev.koru.agent.daemon;
 
 import dev.koru.api.Validation;
 import dev.koru.api.json.Yaml;
+import dev.koru.protocol.Components;
 import dev.koru.runtime.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -42,8 +43,8 @@ public record AgentDirectory(Path root) {
         return root.resolve("control.sock.gaps");
     }
 
-    public Path getAttachmentMarker() {
-        return root.resolve("control.attached");
+    public Path getAttachmentMarker(String component) {
+        return root.resolve(component.equals(Components.MAIN) ? "control.attached" : "control.attached-" + component);
     }
 
     public Path getDataDirectory() {

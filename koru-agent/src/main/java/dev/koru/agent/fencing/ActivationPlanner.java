@@ -1,6 +1,5 @@
 package dev.koru.agent.fencing;
 
-import dev.koru.agent.AgentPorts;
 import dev.koru.agent.control.Diagnosis;
 import dev.koru.agent.model.ModelSource;
 import dev.koru.agent.storage.Activation;
@@ -40,12 +39,12 @@ final class ActivationPlanner {
     private Directive directive = Directive.getDefaultInstance();
 
     ActivationPlanner(
-            EventLoop eventLoop, FencingState state, RetryPolicy retryPolicy, AgentPorts ports, Runnable onChange) {
+            EventLoop eventLoop, FencingState state, RetryPolicy retryPolicy, ComponentPorts ports, Runnable onChange) {
         this.eventLoop = eventLoop;
         this.state = state;
         this.retryPolicy = retryPolicy;
-        stager = new ModelStager(eventLoop, ports, onChange);
-        fallbackStager = new FallbackStager(state, new ModelStager(eventLoop, ports, onChange));
+        stager = new ModelStager(eventLoop, ports, state, onChange);
+        fallbackStager = new FallbackStager(state, new ModelStager(eventLoop, ports, state, onChange));
         modelSource = ports.modelSource();
         knownGoodVerification = new KnownGoodVerification(eventLoop, state);
     }

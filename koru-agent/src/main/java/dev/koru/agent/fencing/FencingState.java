@@ -3,8 +3,8 @@ package dev.koru.agent.fencing;
 import dev.koru.agent.storage.Activation;
 import dev.koru.agent.storage.AgentState;
 import dev.koru.agent.storage.AgentStateOrBuilder;
-import dev.koru.agent.storage.AgentStorage;
 import dev.koru.agent.storage.ClockReading;
+import dev.koru.agent.storage.StateStorage;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.Stamps;
@@ -36,14 +36,14 @@ final class FencingState {
     private static final int MAX_HELD_ORDERS = 64;
     private static final int MAX_SAVED_ORDERS = 16;
 
-    private final AgentStorage storage;
+    private final StateStorage storage;
     private final SignatureVerifier verifier;
     private final Runnable onDurable;
     private AgentState state;
     private int pendingSaveCount;
     private int pendingKnownGoodChangeCount;
 
-    FencingState(AgentStorage storage, SignatureVerifier verifier, String installedDigest, Runnable onDurable) {
+    FencingState(StateStorage storage, SignatureVerifier verifier, String installedDigest, Runnable onDurable) {
         this.storage = storage;
         this.verifier = verifier;
         this.onDurable = onDurable;

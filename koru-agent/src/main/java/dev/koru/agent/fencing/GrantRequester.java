@@ -68,17 +68,20 @@ final class GrantRequester {
         return OptionalLong.of(sendTimeMillis);
     }
 
-    void onRefusal(GrantRefusal refusal) {
-        if (request != null && request.nonce() == refusal.getNonce()) {
-            long delayMillis = Math.max(MIN_RETRY_MILLIS, Math.min(refusal.getRetryAfterMillis(), MAX_RETRY_MILLIS));
-            completeRequest(delayMillis + random.nextLong(delayMillis));
-            refusalCause = switch (refusal.getReason()) {
-                case REASON_NO_MAJORITY -> "the controllers have no majority";
-                case REASON_NOT_MONITORED -> "the robot's reports do not reach the gate";
-                case REASON_RATE_LIMITED -> "the site has reached site_activations_per_second";
-                default -> "the gateway refuses the grant: " + refusal.getReason();
-            };
+    /** Returns false unless {@code refusal} answers the latest request. */
+    boolean acceptRefusal(GrantRefusal refusal) {
+        if (request == null || request.nonce() != refusal.getNonce()) {
+            return false;
         }
+        long delayMillis = Math.max(MIN_RETRY_MILLIS, Math.min(refusal.getRetryAfterMillis(), MAX_RETRY_MILLIS));
+        completeRequest(delayMillis + random.nextLong(delayMillis));
+        refusalCause = switch (refusal.getReason()) {
+            case REASON_NO_MAJORITY -> "the controllers have no majority";
+            case REASON_NOT_MONITORED -> "the robot's reports do not reach the gate";
+            case REASON_RATE_LIMITED -> "the site has reached site_activations_per_second";
+            default -> "the gateway refuses the grant: " + refusal.getReason();
+        };
+        return true;
     }
 
     Diagnosis getDiagnosis() {

@@ -1,7 +1,7 @@
 package dev.koru.agent.fencing;
 
-import dev.koru.agent.AgentPorts;
 import dev.koru.agent.control.Diagnosis;
+import dev.koru.agent.storage.ModelSlot;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.DownloadStatus;
@@ -13,6 +13,7 @@ import dev.koru.runtime.EventLoop;
 import dev.koru.transfer.ModelDownloader;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +28,8 @@ final class ModelStager implements ModelDownloader.Listener {
     private static final long MAX_LINK_SAMPLE_AGE_MILLIS = 5000;
 
     private final EventLoop eventLoop;
-    private final AgentPorts ports;
+    private final ComponentPorts ports;
+    private final FencingState state;
     private final Runnable onChange;
     private ModelManifest manifest = ModelManifest.getDefaultInstance();
     private String hardwareRevision = "";
@@ -42,7 +44,8 @@ final class ModelStager implements ModelDownloader.Listener {
     private long linkSampleMillis;
     private DownloadMeter meter = new DownloadMeter(0);
 
-    ModelStager(EventLoop eventLoop, AgentPorts ports, Runnable onChange) {
+    ModelStager(EventLoop eventLoop, ComponentPorts ports, FencingState state, Runnable onChange) {
+        this.state = state;
         this.eventLoop = eventLoop;
         this.ports = ports;
         this.onChange = onChange;
@@ -74,8 +77,15 @@ final class ModelStager implements ModelDownloader.Listener {
         } else {
             download = ports.modelSource()
                     .fetchModel(
-                            manifest.toBuilder().clearFiles().addAllFiles(files).build(), this);
+                            manifest.toBuilder().clearFiles().addAllFiles(files).build(), listStoredDigests(), this);
         }
+    }
+
+    /** The known-good model is first, because a new model most likely derives from it. */
+    private List<String> listStoredDigests() {
+        return Stream.concat(Stream.of(state.getState().getKnownGood()), ModelSlots.streamSpareSlots(state.getState()))
+                .map(ModelSlot::getDigest)
+                .toList();
     }
 
     /** Sets whether the model is only a prefetch, which yields to the downloads that robots wait for. */

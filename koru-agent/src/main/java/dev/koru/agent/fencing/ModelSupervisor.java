@@ -1,7 +1,6 @@
 package dev.koru.agent.fencing;
 
 import dev.koru.agent.AgentConfig;
-import dev.koru.agent.AgentPorts;
 import dev.koru.agent.control.ControlProcess;
 import dev.koru.agent.control.Diagnosis;
 import dev.koru.agent.control.ModelAssignment;
@@ -61,7 +60,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     }
 
     private final EventLoop eventLoop;
-    private final AgentPorts ports;
+    private final ComponentPorts ports;
     private final Listener listener;
     private final FencingState state;
     private final RetryPolicy retryPolicy;
@@ -83,11 +82,12 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     private boolean stopped;
 
     public ModelSupervisor(
-            EventLoop eventLoop, RandomGenerator random, AgentConfig config, AgentPorts ports, Listener listener) {
+            EventLoop eventLoop, RandomGenerator random, AgentConfig config, ComponentPorts ports, Listener listener) {
         this.eventLoop = eventLoop;
         this.ports = ports;
         this.listener = listener;
-        state = new FencingState(ports.storage(), ports.verifier(), config.installedDigest(), this::reconcile);
+        state = new FencingState(
+                ports.storage(), ports.verifier(), config.getInstalledDigest(ports.component()), this::reconcile);
         retryPolicy = new RetryPolicy(eventLoop, state);
         grantRequester = new GrantRequester(eventLoop, random, listener::onGrantRequest, this::reconcile);
         planner = new ActivationPlanner(eventLoop, state, retryPolicy, ports, this::reconcile);
@@ -217,8 +217,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     }
 
     public void onGrantRefusal(GrantRefusal refusal) {
-        grantRequester.onRefusal(refusal);
-        if (refusal.getReason() == GrantRefusal.Reason.REASON_RATE_LIMITED) {
+        if (grantRequester.acceptRefusal(refusal) && refusal.getReason() == GrantRefusal.Reason.REASON_RATE_LIMITED) {
             // A grant that the robot could not use would take the turn of another robot.
             expireSafePoint(eventLoop.getTimeMillis() + RATE_LIMIT_RETRY_MILLIS);
         }

@@ -2,7 +2,7 @@ package dev.koru.agent.fencing;
 
 import dev.koru.agent.control.ControlProcess;
 import dev.koru.agent.control.Diagnosis;
-import dev.koru.agent.storage.AgentStorage;
+import dev.koru.agent.storage.StateStorage;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.DownloadStatus;
 import dev.koru.protocol.wire.RobotStatus;
@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
 final class StatusPublisher {
     private final FencingState state;
     private final ControlMonitor monitor;
-    private final AgentStorage storage;
+    private final StateStorage storage;
     private final Consumer<RobotStatus> output;
     private RobotStatus status = RobotStatus.getDefaultInstance();
     private RobotStatus durableStatus = status;
 
-    StatusPublisher(FencingState state, ControlMonitor monitor, AgentStorage storage, Consumer<RobotStatus> output) {
+    StatusPublisher(FencingState state, ControlMonitor monitor, StateStorage storage, Consumer<RobotStatus> output) {
         this.state = state;
         this.monitor = monitor;
         this.storage = storage;

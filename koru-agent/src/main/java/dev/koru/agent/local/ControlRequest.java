@@ -1,6 +1,7 @@
 package dev.koru.agent.local;
 
 import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -14,6 +15,7 @@ import dev.koru.agent.storage.SpoolBlock;
 import dev.koru.api.Validation;
 import dev.koru.api.json.Json;
 import dev.koru.api.json.MappingErrors;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.report.HealthReport;
 import java.io.IOException;
 import java.util.Map;
@@ -79,9 +81,10 @@ public sealed interface ControlRequest {
         }
     }
 
-    /** Makes the client the control process. */
-    record Attach(int version) implements ControlRequest {
+    /** Makes the client the control process of {@code component}, or of the main one. */
+    record Attach(int version, @Nullable String component) implements ControlRequest {
         public Attach {
+            checkComponent(component);
             if (version < 1 || version > PROTOCOL_VERSION) {
                 throw new IllegalArgumentException("version is " + version + ", expected 1 to " + PROTOCOL_VERSION);
             }
@@ -113,9 +116,10 @@ public sealed interface ControlRequest {
         }
     }
 
-    /** See {@link dev.koru.agent.control.ControlProcess.Listener#onModelFailed}. */
-    record Failed(String digest) implements ControlRequest {
+    /** See {@link dev.koru.agent.control.ControlProcess.Listener#onModelFailed}. {@code component} defaults to the connection's. */
+    record Failed(String digest, @Nullable String component) implements ControlRequest {
         public Failed {
+            checkComponent(component);
             checkDigest(digest);
         }
     }
@@ -138,6 +142,7 @@ public sealed interface ControlRequest {
      *
      * @param confirm requests a {@link ControlResponse.Saved}
      * @param clockMillis the end of the interval on the clock of {@link Identify}. Without it, the interval ends now
+     * @param component that of the sender and of {@code digest}, by default the connection's
      * @param digest the model that runs at the end of the interval
      * @param runningMillis for how long {@code digest} has run, if it has replaced another model in this process
      */
@@ -151,6 +156,7 @@ public sealed interface ControlRequest {
             int pickAttemptCount,
             boolean confirm,
             @Nullable Long clockMillis,
+            @Nullable String component,
             @Nullable String digest,
             @Nullable Long runningMillis,
             @Nullable JsonNode counters,
@@ -210,9 +216,14 @@ public sealed interface ControlRequest {
         }
     }
 
-    /** Holds the robot off its running model, and asks for one {@link ControlResponse.Held}. */
-    record PlaceHold(String reason) implements ControlRequest {
+    /** Holds the robot off the running model of {@code component}, by default the connection's, and asks for one {@link ControlResponse.Held}. */
+    record PlaceHold(
+            String reason,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String component) implements ControlRequest {
         public PlaceHold {
+            checkComponent(component);
             Validation.require(reason != null && !reason.isBlank(), "reason must not be empty");
         }
     }
@@ -225,6 +236,13 @@ public sealed interface ControlRequest {
                 clientId != null && clientId.matches("[0-9a-f]{16}"),
                 "client_id must be 16 lowercase hexadecimal digits");
         Validation.requireRange("offset", offset, 0, 1L << 47);
+    }
+
+    private static void checkComponent(@Nullable String component) {
+        if (component != null && !Components.isValidName(component)) {
+            throw new IllegalArgumentException(
+                    "component " + Validation.quote(component) + " must have " + Components.NAME_RULE);
+        }
     }
 
     private static void checkDigest(@Nullable String digest) {

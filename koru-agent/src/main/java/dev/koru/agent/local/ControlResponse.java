@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.koru.agent.control.ModelAssignment;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A line that the agent writes to the control socket. */
@@ -39,7 +40,10 @@ public sealed interface ControlResponse {
     /** The first {@code reportCount} reports of this connection that requested a confirmation are fsynced. */
     record Saved(long reportCount) implements ControlResponse {}
 
-    /** The state of the agent. A model id is the first 16 digits of a digest. A name is absent until the cluster sends it. */
+    /**
+     * The state of the agent and of its main component. A model id is the first 16 digits of a digest. A name is absent until the
+     * cluster sends it.
+     */
     record Status(
             @Nullable String gateway,
             String condition,
@@ -48,8 +52,19 @@ public sealed interface ControlResponse {
             @Nullable String runningModel,
             String knownGoodModelId,
             @Nullable String knownGoodModel,
-            long unacknowledgedReportCount)
+            long unacknowledgedReportCount,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ComponentStatus> components)
             implements ControlResponse {}
+
+    /** The state of a component other than the main one, with fields as in {@link Status}. */
+    record ComponentStatus(
+            String component,
+            String condition,
+            @Nullable String cause,
+            String runningModelId,
+            @Nullable String runningModel,
+            String knownGoodModelId,
+            @Nullable String knownGoodModel) {}
 
     /**
      * The robot has a hold.

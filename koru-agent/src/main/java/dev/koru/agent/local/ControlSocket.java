@@ -1,6 +1,7 @@
 package dev.koru.agent.local;
 
 import dev.koru.api.json.Json;
+import dev.koru.protocol.Components;
 import dev.koru.runtime.EventLoop;
 import java.io.Closeable;
 import java.io.EOFException;
@@ -22,11 +23,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Serves the Unix domain socket. Each client has its own threads and at most one request waiting for the event loop, so a
- * flooding or frozen client delays only itself. A ninth client waits until another one disconnects.
+ * flooding or frozen client delays only itself. A client beyond the limit waits until another one disconnects.
  */
 public final class ControlSocket implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(ControlSocket.class);
-    private static final int MAX_CLIENTS = 8;
+    private static final int MAX_CLIENTS = 3 * Components.MAX_COUNT;
     private static final int STATUS_TIMEOUT_SECONDS = 20;
     private static final int PREVIOUS_CONNECTION_TIMEOUT_SECONDS = 5;
 

@@ -1,5 +1,6 @@
 package dev.koru.agent.local;
 
+import dev.koru.protocol.Components;
 import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.EventLoop;
 import java.io.IOException;
@@ -30,6 +31,9 @@ public final class HookRunner {
     /** Identifies such a hook. A program that inherits the value has another command. */
     private static final String COMMAND_HASH_VARIABLE = "KORU_HOOK_COMMAND_HASH";
 
+    /** The processes of an agent of release 9eedafde lack it. */
+    private static final String COMPONENT_VARIABLE = "KORU_COMPONENT";
+
     /** With these, a program that a hook starts could replace the agent as the unit's main process, or feed its watchdog. */
     private static final List<String> NOTIFICATION_VARIABLES =
             List.of("NOTIFY_SOCKET", "WATCHDOG_USEC", "WATCHDOG_PID");
@@ -42,13 +46,16 @@ public final class HookRunner {
     }
 
     private final EventLoop eventLoop;
+    private final String componentName;
     private final Hooks hooks;
     private final Path workingDirectory;
     private final Path modelDirectory;
     private final LogRelay logRelay = new LogRelay();
 
-    public HookRunner(EventLoop eventLoop, Hooks hooks, Path workingDirectory, Path modelDirectory) {
+    /** {@code component} is a wire name. */
+    public HookRunner(EventLoop eventLoop, String component, Hooks hooks, Path workingDirectory, Path modelDirectory) {
         this.eventLoop = eventLoop;
+        componentName = Components.toDisplayName(component);
         this.hooks = hooks;
         this.workingDirectory = workingDirectory;
         this.modelDirectory = modelDirectory;
@@ -83,13 +90,18 @@ public final class HookRunner {
         return execution;
     }
 
-    /** Returns the running hooks and watchdogs of this agent directory, whichever agent started them. */
+    /** Returns the running hooks and watchdogs of this agent directory and component, whichever agent started them. */
     List<ProcessHandle> findProcesses() {
         return ProcessTrees.findProcesses(
-                workingDirectory,
-                (process, arguments) -> WatchdogProcess.isWatchdog(arguments)
-                        || BashScripts.hasProcessName(arguments, PROCESS_NAME)
-                        || isHookOfPreviousRelease(process, arguments));
+                        workingDirectory,
+                        (process, arguments) -> WatchdogProcess.isWatchdog(arguments)
+                                || BashScripts.hasProcessName(arguments, PROCESS_NAME)
+                                || isHookOfPreviousRelease(process, arguments))
+                .stream()
+                .filter(process -> ProcessTrees.readVariable(process, COMPONENT_VARIABLE)
+                        .orElse(Components.MAIN_DISPLAY_NAME)
+                        .equals(componentName))
+                .toList();
     }
 
     private static boolean isHookOfPreviousRelease(ProcessHandle process, List<String> arguments) {
@@ -116,6 +128,7 @@ public final class HookRunner {
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .redirectError(logRelay.openInput());
         builder.environment().putAll(variables);
+        builder.environment().put(COMPONENT_VARIABLE, componentName);
         builder.environment().keySet().removeAll(NOTIFICATION_VARIABLES);
         // With an id that the agent has inherited, the kill of a hook would include the agent.
         builder.environment().remove(ProcessTrees.RUN_ID_VARIABLE);

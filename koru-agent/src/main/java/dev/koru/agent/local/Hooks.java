@@ -26,6 +26,10 @@ public record Hooks(
         Validation.require(preload.isEmpty() || !activate.isEmpty(), "the preload hook requires an activate hook");
     }
 
+    public Hooks keepOnlySafeStop() {
+        return new Hooks(List.of(), List.of(), safeStop, timeoutSeconds);
+    }
+
     Duration resolveTimeout() {
         return Duration.ofSeconds(Objects.requireNonNullElse(timeoutSeconds, DEFAULT_TIMEOUT_SECONDS));
     }

@@ -68,5 +68,9 @@ public abstract sealed class LocalControlProcess implements ControlProcess
     /** Handles a request about models, or throws {@link IllegalArgumentException} to refuse it. */
     abstract void handleRequest(SocketClient client, ControlRequest request);
 
+    boolean isAttached(SocketClient client) {
+        return false;
+    }
+
     void onClientClosed(SocketClient client) {}
 }

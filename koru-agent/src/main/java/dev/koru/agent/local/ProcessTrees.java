@@ -107,7 +107,7 @@ final class ProcessTrees {
                         process, Long.parseLong(fields[1]), Long.parseLong(fields[2]), Long.parseLong(fields[19])));
     }
 
-    private static Optional<String> readVariable(ProcessHandle process, String name) {
+    static Optional<String> readVariable(ProcessHandle process, String name) {
         return readFile(process, "environ").stream()
                 .flatMap(content -> Stream.of(content.split("\0")))
                 .filter(variable -> variable.startsWith(name + "="))

@@ -4,17 +4,22 @@ import dev.koru.agent.Agent;
 import dev.koru.agent.report.ReportContext;
 import dev.koru.api.Validation;
 import dev.koru.api.json.Json;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.RobotStatus;
+import dev.koru.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +29,8 @@ public final class RequestDispatcher {
     private static final long WARNING_PERIOD_MILLIS = 60_000;
 
     private final Agent agent;
-    private final LocalControlProcess control;
+    private final EventLoop eventLoop;
+    private final ControlProcesses controls;
     private final ReceiptLedger ledger;
     private final GapFiles gapFiles;
     private final Supplier<Optional<String>> daemonProblem;
@@ -33,6 +39,12 @@ public final class RequestDispatcher {
     private final Map<SocketClient, ControlRequest.GapId> nextGapIds = new HashMap<>();
     private final Map<SocketClient, ClientNumbering> numberings = new HashMap<>();
     private final Map<SocketClient, Long> lastReportEndsMillis = new HashMap<>();
+    private final IntervalDeduplicator intervals = new IntervalDeduplicator();
+
+    /** The wire name in each connection's latest {@code attach}, even a refused one. */
+    private final Map<SocketClient, String> clientComponents = new HashMap<>();
+
+    private final Map<SocketClient, String> lastReportComponents = new HashMap<>();
     private long durableSequence;
     private boolean shuttingDown;
     private String omission = "";
@@ -48,16 +60,18 @@ public final class RequestDispatcher {
     /** {@code daemonProblem} adds to the cause in the status. */
     public RequestDispatcher(
             Agent agent,
-            LocalControlProcess control,
+            EventLoop eventLoop,
+            ControlProcesses controls,
             ReceiptLedger ledger,
             GapFiles gapFiles,
             Supplier<Optional<String>> daemonProblem) {
         this.agent = agent;
-        this.control = control;
+        this.eventLoop = eventLoop;
+        this.controls = controls;
         this.ledger = ledger;
         this.gapFiles = gapFiles;
         this.daemonProblem = daemonProblem;
-        reportClock = new ReportClock(control.eventLoop);
+        reportClock = new ReportClock(eventLoop);
     }
 
     void start() {
@@ -66,11 +80,13 @@ public final class RequestDispatcher {
 
     void beginShutdown() {
         shuttingDown = true;
-        control.flushReports();
+        controls.flushReports();
     }
 
     void onClientClosed(SocketClient client) {
-        control.onClientClosed(client);
+        controls.getProcesses().forEach(control -> control.onClientClosed(client));
+        clientComponents.remove(client);
+        lastReportComponents.remove(client);
         confirmers.remove(client);
         nextGapIds.remove(client);
         numberings.remove(client);
@@ -80,7 +96,7 @@ public final class RequestDispatcher {
 
     /** Throws {@link IllegalArgumentException} to refuse {@code request}. See {@link SocketClient#getBurstLineCount}. */
     void handleRequest(SocketClient client, ControlRequest request, int burstLineCount) {
-        client.recordRequest(control.eventLoop.getTimeMillis());
+        client.recordRequest(eventLoop.getTimeMillis());
         if (request instanceof ControlRequest.Report report) {
             submitReport(client, report, burstLineCount);
         } else if (request instanceof ControlRequest.Identify identify) {
@@ -93,17 +109,17 @@ public final class RequestDispatcher {
             submitGap(client, gap);
         } else if (request instanceof ControlRequest.PlaceHold hold) {
             Validation.require(!shuttingDown, "the agent is shutting down");
-            HoldResponder.placeHold(agent, control.eventLoop, client, hold);
+            HoldResponder.placeHold(agent, eventLoop, client, getComponent(client, hold.component()), hold.reason());
         } else if (request instanceof ControlRequest.GetStatus) {
             client.send(createStatus());
         } else {
             ControlRequest.GapId gapId = request instanceof ControlRequest.Detach ? nextGapIds.remove(client) : null;
             if (gapId != null) {
-                control.flushReports();
+                controls.flushReports();
                 agent.saveReports(() -> gapFiles.deleteFiles(gapId.clientId()));
             }
             if (!shuttingDown) {
-                control.handleRequest(client, request);
+                handleModelRequest(client, request);
             }
         }
     }
@@ -113,15 +129,52 @@ public final class RequestDispatcher {
         client.send(new ControlResponse.Refusal(String.valueOf(cause.getMessage())));
         if (confirmedReport) {
             recordWarning("a report was refused: " + cause.getMessage());
-            control.flushReports();
+            controls.flushReports();
             numberReport(client).run();
             agent.submitGap(1);
             requestConfirmation(client, 1);
         }
     }
 
+    private void handleModelRequest(SocketClient client, ControlRequest request) {
+        String component =
+                getComponent(client, request instanceof ControlRequest.Failed failed ? failed.component() : null);
+        if (request instanceof ControlRequest.Attach attach) {
+            component = Components.toWireName(Objects.requireNonNullElse(attach.component(), Components.MAIN));
+            bindClient(client, component);
+            agent.openComponent(component);
+        }
+        Optional<LocalControlProcess> control = controls.findProcess(component);
+        Validation.require(control.isPresent(), "the agent has no component " + Validation.quote(component));
+        control.orElseThrow().handleRequest(client, request);
+    }
+
+    private String getComponent(SocketClient client, @Nullable String displayName) {
+        return displayName == null
+                ? clientComponents.getOrDefault(client, Components.MAIN)
+                : Components.toWireName(displayName);
+    }
+
+    private void bindClient(SocketClient client, String component) {
+        String previous = getComponent(client, null);
+        if (!previous.equals(component)
+                && controls.findProcess(previous)
+                        .filter(control -> control.isAttached(client))
+                        .isPresent()) {
+            throw new IllegalArgumentException("the connection is attached to the component "
+                    + Components.toDisplayName(previous) + ", and each component needs its own");
+        }
+        clientComponents.put(client, component);
+    }
+
     private void submitReport(SocketClient client, ControlRequest.Report report, int burstLineCount) {
         HealthReport healthReport = report.toHealthReport(this::recordOmission);
+        String component = getComponent(client, report.component());
+        String previousComponent = lastReportComponents.put(client, component);
+        if (previousComponent != null && !previousComponent.equals(component)) {
+            // The connection's reports keep their order, although the previous component's hook may defer one.
+            controls.flushReports();
+        }
         Runnable confirmation = report.confirm() ? () -> requestConfirmation(client, 1) : () -> {};
         Runnable receipt = report.confirm() ? numberReport(client) : () -> {};
         if (shuttingDown) {
@@ -130,7 +183,7 @@ public final class RequestDispatcher {
             agent.submitBacklog(List.of(healthReport));
             confirmation.run();
         } else {
-            control.onReport(healthReport);
+            controls.getProcesses().forEach(control -> control.onReport(healthReport));
             long endMillis = reportClock.findEndMillis(client, report, burstLineCount);
             long startMillis = Math.max(
                     endMillis - healthReport.intervalMillis(),
@@ -138,13 +191,29 @@ public final class RequestDispatcher {
             lastReportEndsMillis.put(client, endMillis);
             String digest = report.findDigest(this::recordOmission);
             Long switchMillis = report.runningMillis() == null ? null : endMillis - report.runningMillis();
-            control.submitReport(client, healthReport.intervalMillis(), report.confirm(), () -> {
+            Optional<LocalControlProcess> sender = controls.findProcess(component);
+            if (sender.isEmpty()) {
+                recordOmission("the agent has no component " + Validation.quote(component));
+            }
+            HealthReport countedReport = healthReport.withIntervalMillis(intervals.recordInterval(
+                    sender.isPresent() ? component : Components.MAIN,
+                    endMillis,
+                    healthReport.intervalMillis(),
+                    healthReport.working()));
+            Runnable submission = () -> {
                 receipt.run();
-                agent.submitReport(
-                        healthReport,
-                        new ReportContext(startMillis, endMillis, digest, switchMillis, control.isModelAmbiguous()));
+                agent.submitReport(countedReport, endMillis, name -> {
+                    boolean switching = controls.findProcess(name).orElseThrow().isModelAmbiguous();
+                    return name.equals(component)
+                            ? new ReportContext(startMillis, endMillis, digest, switchMillis, switching)
+                            : new ReportContext(startMillis, endMillis, null, null, switching);
+                });
                 confirmation.run();
-            });
+            };
+            sender.ifPresentOrElse(
+                    control ->
+                            control.submitReport(client, healthReport.intervalMillis(), report.confirm(), submission),
+                    submission);
         }
     }
 
@@ -155,7 +224,7 @@ public final class RequestDispatcher {
     }
 
     private void submitGap(SocketClient client, ControlRequest.Gap gap) {
-        control.flushReports();
+        controls.flushReports();
         ControlRequest.GapId gapId = nextGapIds.remove(client);
         ClientNumbering numbering = numberings.get(client);
         if (numbering != null) {
@@ -195,8 +264,8 @@ public final class RequestDispatcher {
     }
 
     private void recordWarning(String warning) {
-        if (control.eventLoop.getTimeMillis() >= omissionExpiryMillis) {
-            omissionExpiryMillis = control.eventLoop.getTimeMillis() + WARNING_PERIOD_MILLIS;
+        if (eventLoop.getTimeMillis() >= omissionExpiryMillis) {
+            omissionExpiryMillis = eventLoop.getTimeMillis() + WARNING_PERIOD_MILLIS;
             omission = warning;
             LOG.warn("{}{}", Character.toUpperCase(warning.charAt(0)), warning.substring(1));
         }
@@ -214,21 +283,38 @@ public final class RequestDispatcher {
                         status.getCause(),
                         agent.findLinkFailure().orElse(""),
                         daemonProblem.get().orElse(""),
-                        control.eventLoop.getTimeMillis() < omissionExpiryMillis ? omission : "")
+                        eventLoop.getTimeMillis() < omissionExpiryMillis ? omission : "")
                 .filter(text -> !text.isEmpty())
                 .collect(Collectors.joining("\n"));
         return new ControlResponse.Status(
                 agent.findGateway()
                         .map(gateway -> gateway.host() + ":" + gateway.basePort())
                         .orElse(null),
-                agent.findGateway().isEmpty() && status.getCause().isEmpty()
-                        ? "disconnected"
-                        : Json.formatEnum(status.getCondition()).replace("condition_", ""),
+                agent.findGateway().isEmpty() && status.getCause().isEmpty() ? "disconnected" : formatCondition(status),
                 cause.isEmpty() ? null : cause,
                 HexFormat.of().toHexDigits(status.getRunningModelId()),
                 agent.findModelName(status.getRunningModelId()).orElse(null),
                 HexFormat.of().toHexDigits(status.getKnownGoodModelId()),
                 agent.findModelName(status.getKnownGoodModelId()).orElse(null),
-                agent.getUnacknowledgedReportCount());
+                agent.getUnacknowledgedReportCount(),
+                new TreeMap<>(status.getComponentStatusesMap())
+                        .entrySet().stream()
+                                .map(entry -> describeComponent(entry.getKey(), entry.getValue()))
+                                .toList());
+    }
+
+    private ControlResponse.ComponentStatus describeComponent(String component, RobotStatus status) {
+        return new ControlResponse.ComponentStatus(
+                component,
+                formatCondition(status),
+                status.getCause().isEmpty() ? null : status.getCause(),
+                HexFormat.of().toHexDigits(status.getRunningModelId()),
+                agent.findModelName(status.getRunningModelId()).orElse(null),
+                HexFormat.of().toHexDigits(status.getKnownGoodModelId()),
+                agent.findModelName(status.getKnownGoodModelId()).orElse(null));
+    }
+
+    private static String formatCondition(RobotStatus status) {
+        return Json.formatEnum(status.getCondition()).replace("condition_", "");
     }
 }

@@ -197,8 +197,13 @@ public final class SocketControlProcess extends LocalControlProcess {
     }
 
     @Override
+    boolean isAttached(SocketClient client) {
+        return attachment != null && client == attachment.getClient();
+    }
+
+    @Override
     void onClientClosed(SocketClient client) {
-        if (attachment != null && client == attachment.getClient()) {
+        if (attachment != null && isAttached(client)) {
             // A crash during a load or a switch is attributed to the new model.
             String digest = isLoadingFallback() ? assignment.fallbackDigest() : runningDigest;
             if ((isLoading() && !isStalled()) || (assignment.preloadDigest() != null && assignment.permit() != null)) {

@@ -20,7 +20,6 @@ public final class DownloadingModelSource implements ModelSource {
 
     private final ModelDownloader.Context context;
     private final ModelFetcher fetcher;
-    private volatile List<String> retainedDigests = List.of();
 
     public DownloadingModelSource(ModelDownloader.Context context) {
         this.context = context;
@@ -28,13 +27,12 @@ public final class DownloadingModelSource implements ModelSource {
     }
 
     @Override
-    public Cancellable fetchModel(ModelManifest manifest, ModelDownloader.Listener listener) {
-        return fetcher.fetchModel(manifest, manifest.getDigest(), () -> planFiles(manifest), listener);
+    public Cancellable fetchModel(ModelManifest manifest, List<String> baseDigests, ModelDownloader.Listener listener) {
+        return fetcher.fetchModel(manifest, manifest.getDigest(), () -> planFiles(manifest, baseDigests), listener);
     }
 
     @Override
     public void retainModels(List<String> digests, List<ModelManifest> releases) {
-        retainedDigests = digests;
         context.worker().execute(() -> {
             try {
                 DigestSet retained = collectDigests(context.store(), digests, releases);
@@ -45,9 +43,9 @@ public final class DownloadingModelSource implements ModelSource {
         });
     }
 
-    private FileList planFiles(ModelManifest model) throws IOException {
+    private FileList planFiles(ModelManifest model, List<String> baseDigests) throws IOException {
         DeltaBases bases = new DeltaBases();
-        for (String digest : retainedDigests) {
+        for (String digest : baseDigests) {
             if (ModelDigests.isValid(digest) && !digest.equals(model.getDigest())) {
                 context.store().findSize(digest).ifPresent(sizeBytes -> bases.addFile("", digest, sizeBytes));
             }

@@ -73,10 +73,10 @@ public final class ModelDirectory implements ModelSource {
     }
 
     @Override
-    public Cancellable fetchModel(ModelManifest manifest, ModelDownloader.Listener listener) {
+    public Cancellable fetchModel(ModelManifest manifest, List<String> baseDigests, ModelDownloader.Listener listener) {
         // The other log lines have only digests.
         LOG.info("Model {} has the digest {}", manifest.getName(), manifest.getDigest());
-        ModelFetch fetch = new ModelFetch(manifest, listener);
+        ModelFetch fetch = new ModelFetch(manifest, baseDigests, listener);
         fetches.add(fetch);
         fetch.start();
         return fetch;
@@ -121,6 +121,7 @@ public final class ModelDirectory implements ModelSource {
 
     private final class ModelFetch implements ModelDownloader.Listener, Cancellable {
         private final ModelManifest manifest;
+        private final List<String> baseDigests;
         private final ModelDownloader.Listener listener;
         private Cancellable step = () -> {};
 
@@ -129,8 +130,9 @@ public final class ModelDirectory implements ModelSource {
         /** Confined to the worker. */
         private FileList plan = new FileList();
 
-        ModelFetch(ModelManifest manifest, ModelDownloader.Listener listener) {
+        ModelFetch(ModelManifest manifest, List<String> baseDigests, ModelDownloader.Listener listener) {
             this.manifest = manifest;
+            this.baseDigests = baseDigests;
             this.listener = listener;
         }
 
@@ -166,7 +168,7 @@ public final class ModelDirectory implements ModelSource {
 
         private DeltaBases collectBases() throws IOException {
             DeltaBases bases = new DeltaBases();
-            for (String digest : retention.map(Retention::digests).orElse(List.of())) {
+            for (String digest : baseDigests) {
                 if (ModelDigests.isValid(digest)
                         && !digest.equals(manifest.getDigest())
                         && context.store().contains(digest)) {

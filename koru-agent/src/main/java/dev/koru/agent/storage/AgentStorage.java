@@ -1,7 +1,6 @@
 package dev.koru.agent.storage;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 
@@ -9,26 +8,7 @@ import java.util.function.Consumer;
  * What survives a restart of the agent. Methods do not block. They are called, and run their callbacks in a later task,
  * on the agent's event loop.
  */
-public interface AgentStorage {
-    /** Returns empty on the first start. */
-    Optional<AgentState> loadState();
-
-    /** Returns true if {@link #loadState} lacks a saved state that the next start may find. No state is saved in this run. */
-    default boolean hasUnreadState() {
-        return false;
-    }
-
-    /** Returns true while the known-good model is the installed one, and the saved state does not name its file. */
-    default boolean needsInstalledModel() {
-        return loadState()
-                .map(state ->
-                        state.hasKnownGood() && state.getKnownGood().getDigest().isEmpty())
-                .orElse(true);
-    }
-
-    /** Runs {@code onDurable} once this state or a later one is durable. */
-    void saveState(AgentState state, Runnable onDurable);
-
+public interface AgentStorage extends StateStorage {
     /**
      * Passes the saved blocks, oldest first, to one of the consumers, which empties the queue. Some may have been acknowledged
      * already. It is called once, before any block is saved.
@@ -46,9 +26,4 @@ public interface AgentStorage {
 
     /** Atomically replaces all saved blocks. */
     void replaceBlocks(List<SpoolBlock> blocks, Runnable onDurable);
-
-    /** Returns why writes do not complete. */
-    default Optional<String> findFailure() {
-        return Optional.empty();
-    }
 }

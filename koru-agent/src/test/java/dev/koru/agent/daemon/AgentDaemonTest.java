@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.agent.FakeCluster;
 import dev.koru.agent.command.KoruAgent;
+import dev.koru.agent.local.ControlResponse;
 import dev.koru.agent.local.ControlSocket;
 import dev.koru.runtime.Port;
 import java.io.BufferedReader;
@@ -25,6 +26,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -103,6 +105,39 @@ class AgentDaemonTest {
                         .execute("revert", "--directory", root, "--reason", reason))
                 .isEqualTo(1);
         return errors.toString();
+    }
+
+    @Test
+    void eachComponentHasItsOwnControlProcessAndInstalledModel() throws IOException {
+        Files.writeString(directory.root().resolve("grasp"), "b");
+        restartWithConfig("components: {grasping: {installed_model: grasp}}");
+
+        try (SocketChannel grasping = connect();
+                SocketChannel navigation = connect();
+                SocketChannel second = connect()) {
+            assertThat(exchangeLines(grasping, formatAttach("grasping")))
+                    .contains("\"fallback_digest\":\"" + FakeCluster.MODEL_B.getDigest());
+            assertThat(exchangeLines(navigation, formatAttach("navigation"))).contains("\"fallback_digest\":\"\"");
+            assertThat(exchangeLines(second, formatAttach("grasping"))).contains("already attached");
+            assertThat(exchangeLines(second, formatAttach("Arm"))).contains("component 'Arm' must have");
+            assertThat(exchangeLines(grasping, ATTACH)).contains("each component needs its own");
+            assertThat(exchangeLines(second, formatAttach("main"))).contains(MODEL_A.getDigest());
+            assertThat(ControlSocket.requestStatus(directory.getSocketFile()).components())
+                    .extracting(ControlResponse.ComponentStatus::component)
+                    .containsExactly("grasping", "navigation");
+        }
+    }
+
+    @Test
+    void hooksOfEachComponentActivateItsOwnModel() throws IOException {
+        Files.writeString(directory.root().resolve("grasp"), "b");
+        String hooks =
+                "hooks: {activate: [sh, -c, 'touch $KORU_COMPONENT-$(cat $KORU_MODEL_PATH)'], safe_stop: ['true']}";
+
+        restartWithConfig(hooks + "\ncomponents: {grasping: {installed_model: grasp, " + hooks + "}}");
+
+        HookSwitchTest.waitUntil(() -> Files.exists(directory.root().resolve("main-a"))
+                && Files.exists(directory.root().resolve("grasping-b")));
     }
 
     @Test
@@ -335,6 +370,16 @@ class AgentDaemonTest {
             Files.move(path, path.resolveSibling(name + ".original"));
             Files.createSymbolicLink(path, path);
         }
+    }
+
+    private void restartWithConfig(String addedLines) throws IOException {
+        daemon.close();
+        Files.writeString(directory.getConfigFile(), "\n" + addedLines, StandardOpenOption.APPEND);
+        daemon = new AgentDaemon(directory);
+    }
+
+    private static String formatAttach(String component) {
+        return "{\"type\":\"attach\",\"version\":2,\"component\":\"" + component + "\"}";
     }
 
     private SocketChannel connect() throws IOException {

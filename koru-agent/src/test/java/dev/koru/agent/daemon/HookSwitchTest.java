@@ -10,6 +10,7 @@ import dev.koru.agent.local.HookRunner;
 import dev.koru.agent.local.Hooks;
 import dev.koru.agent.model.ModelFingerprints;
 import dev.koru.netty.SystemEnvironment;
+import dev.koru.protocol.Components;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
@@ -736,7 +737,7 @@ class HookSwitchTest implements ControlProcess.Listener {
                 List.of("bash", "./preload"), List.of("bash", "./activate"), List.of("bash", "./stop"), timeoutSeconds);
         control = new HookControlProcess(
                 eventLoop,
-                new HookRunner(eventLoop, hooks, directory, modelDirectory),
+                new HookRunner(eventLoop, Components.MAIN, hooks, directory, modelDirectory),
                 this::checkModel,
                 fingerprints,
                 Duration.ofMinutes(10));
@@ -792,7 +793,7 @@ class HookSwitchTest implements ControlProcess.Listener {
         waitUntil(() -> Files.exists(directory.resolve(name)));
     }
 
-    private static void waitUntil(Callable<Boolean> condition) {
+    static void waitUntil(Callable<Boolean> condition) {
         try {
             for (int attemptCount = 0; !condition.call(); attemptCount++) {
                 assertThat(attemptCount).as("attempts to see the condition").isLessThan(3000);

@@ -8,6 +8,7 @@ import dev.koru.agent.AgentPorts;
 import dev.koru.agent.FakeCluster;
 import dev.koru.agent.control.MemoryControlProcess;
 import dev.koru.agent.fencing.SignatureVerifier;
+import dev.koru.agent.local.ControlProcesses;
 import dev.koru.agent.local.ControlSocket;
 import dev.koru.agent.local.GapFiles;
 import dev.koru.agent.local.LocalControlProcess;
@@ -15,6 +16,7 @@ import dev.koru.agent.local.ReceiptLedger;
 import dev.koru.agent.local.RequestDispatcher;
 import dev.koru.agent.local.SharedMemoryFile;
 import dev.koru.agent.storage.MemoryStorage;
+import dev.koru.protocol.Components;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.NodeAddress;
@@ -29,6 +31,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -46,8 +49,8 @@ final class ReportSocket implements Closeable {
         path = directory.resolve("control.sock");
         AgentPorts ports = new AgentPorts(
                 new MemoryStorage(eventLoop),
-                (manifest, listener) -> () -> {},
-                new MemoryControlProcess(eventLoop, digest -> Duration.ZERO),
+                (manifest, baseDigests, listener) -> () -> {},
+                component -> new MemoryControlProcess(eventLoop, digest -> Duration.ZERO),
                 new SignatureVerifier(FakeCluster.AUTHORITY.getTrustRoots()));
         AgentConfig config = new AgentConfig(List.of(new NodeAddress("", "127.0.0.1", 0)), "");
         agent = CompletableFuture.supplyAsync(
@@ -57,7 +60,15 @@ final class ReportSocket implements Closeable {
         ReceiptLedger ledger = new ReceiptLedger(agent, new SharedMemoryFile(directory.resolve("ledger")));
         GapFiles gapFiles = new GapFiles(directory.resolve("gaps"), agent, ledger, eventLoop, Runnable::run);
         socket = ControlSocket.listen(
-                path, eventLoop, new RequestDispatcher(agent, control, ledger, gapFiles, Optional::empty));
+                path,
+                eventLoop,
+                new RequestDispatcher(
+                        agent,
+                        eventLoop,
+                        new ControlProcesses(Map.of(Components.MAIN, control), component -> control),
+                        ledger,
+                        gapFiles,
+                        Optional::empty));
     }
 
     /** Returns the number of reports that have got their model. Call it on the event loop. */

@@ -3,6 +3,7 @@ package dev.koru.agent.local;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.agent.local.HookRunner.FailurePolicy;
+import dev.koru.protocol.Components;
 import dev.koru.testkit.Simulation;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -172,6 +173,7 @@ class HookRunnerTest {
     private static HookRunner createRunner(Path directory) {
         return new HookRunner(
                 new Simulation(1).addMachine("robot").start().createEventLoop("agent"),
+                Components.MAIN,
                 Hooks.NONE,
                 directory,
                 directory);

@@ -3,6 +3,7 @@ package dev.koru.agent.local;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.agent.model.ModelFingerprints;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.runtime.LocalDisk;
 import dev.koru.testkit.Simulation;
@@ -37,7 +38,8 @@ class HookWatchdogTest {
                 new Simulation(1).addMachine("robot").start().createEventLoop("agent"));
         fingerprints.verifyModel(digest, () -> true);
         Hooks hooks = new Hooks(List.of(), List.of("touch", "activated"), List.of("touch", "stopped"), 20);
-        HookWatchdog watchdog = new HookWatchdog(new HookRunner(null, hooks, directory, modelDirectory));
+        HookWatchdog watchdog =
+                new HookWatchdog(new HookRunner(null, Components.MAIN, hooks, directory, modelDirectory));
 
         watchdog.scheduleRevert(digest, fingerprints.findFingerprint(digest), Long.MAX_VALUE, 0);
         watchdog.startRevert().get();
@@ -61,7 +63,8 @@ class HookWatchdogTest {
         String digest = ModelDigests.computeDigest("old".getBytes(StandardCharsets.UTF_8));
         Files.writeString(modelDirectory.resolve(digest), storedContent);
         Hooks hooks = new Hooks(List.of(), List.of("sh", "-c", activateScript), List.of("touch", "stopped"), 2);
-        HookWatchdog watchdog = new HookWatchdog(new HookRunner(null, hooks, directory, modelDirectory));
+        HookWatchdog watchdog =
+                new HookWatchdog(new HookRunner(null, Components.MAIN, hooks, directory, modelDirectory));
         try {
             watchdog.scheduleRevert(digest, Optional.empty(), Long.MAX_VALUE, 0);
             Thread.sleep(500);

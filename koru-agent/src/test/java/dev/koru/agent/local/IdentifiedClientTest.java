@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.koru.agent.FakeCluster;
 import dev.koru.agent.SimulatedRobot;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.SummaryId;
@@ -163,7 +164,7 @@ class IdentifiedClientTest {
                     eventLoop,
                     new SocketControlProcess.Options(
                             directory, Duration.ofMinutes(10), true, deadline -> {}, false, attached -> {}),
-                    new HookRunner(eventLoop, Hooks.NONE, directory, directory),
+                    new HookRunner(eventLoop, Components.MAIN, Hooks.NONE, directory, directory),
                     (digest, onResult) -> eventLoop.execute(() -> onResult.accept(true)));
             return control;
         });
@@ -172,7 +173,13 @@ class IdentifiedClientTest {
         GapFiles gapFiles =
                 new GapFiles(directory.resolve("gaps"), robot.agent, ledger, robot.eventLoop, Runnable::run);
         gapFiles.start();
-        dispatcher = new RequestDispatcher(robot.agent, control, ledger, gapFiles, Optional::empty);
+        dispatcher = new RequestDispatcher(
+                robot.agent,
+                robot.eventLoop,
+                new ControlProcesses(Map.of(Components.MAIN, control), component -> control),
+                ledger,
+                gapFiles,
+                Optional::empty);
         dispatcher.start();
     }
 

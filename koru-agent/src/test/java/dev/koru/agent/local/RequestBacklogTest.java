@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.koru.agent.FakeCluster;
 import dev.koru.agent.SimulatedRobot;
 import dev.koru.agent.control.ModelAssignment;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.wire.Summary;
 import dev.koru.runtime.EventLoop;
 import java.io.IOException;
@@ -56,7 +57,7 @@ class RequestBacklogTest {
                     eventLoop,
                     new SocketControlProcess.Options(
                             directory, Duration.ofMinutes(10), true, deadline -> {}, false, attached -> {}),
-                    new HookRunner(eventLoop, Hooks.NONE, directory, directory),
+                    new HookRunner(eventLoop, Components.MAIN, Hooks.NONE, directory, directory),
                     (digest, onResult) -> eventLoop.execute(() -> onResult.accept(true)));
             return control;
         });
@@ -68,7 +69,7 @@ class RequestBacklogTest {
                 }
             };
         }
-        sendRequest(new ControlRequest.Attach(1));
+        sendRequest(new ControlRequest.Attach(1, null));
         eventLoop.scheduleRepeating(Duration.ofMillis(20), this::followAssignment);
         eventLoop.scheduleRepeating(
                 Duration.ofSeconds(1), () -> robot.agent.submitReport(SimulatedRobot.NORMAL_REPORT));

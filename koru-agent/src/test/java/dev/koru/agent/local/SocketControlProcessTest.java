@@ -6,6 +6,7 @@ import dev.koru.agent.control.ControlProcess;
 import dev.koru.agent.control.Diagnosis;
 import dev.koru.agent.control.ModelAssignment;
 import dev.koru.api.json.Json;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.RobotStatus.Condition;
 import dev.koru.runtime.EventLoop;
@@ -54,7 +55,7 @@ class SocketControlProcessTest implements ControlProcess.Listener {
                         this::recordGuardedDeadline,
                         attached,
                         value -> attached = value),
-                new HookRunner(eventLoop, Hooks.NONE, directory, directory),
+                new HookRunner(eventLoop, Components.MAIN, Hooks.NONE, directory, directory),
                 (digest, onResult) ->
                         eventLoop.schedule(checkTime, () -> onResult.accept(!damagedDigests.contains(digest))));
         control.start(this);
@@ -94,7 +95,7 @@ class SocketControlProcessTest implements ControlProcess.Listener {
         runModel(2, NEW);
         assignModels(NEW, null, OLD);
 
-        control.handleRequest(client, new ControlRequest.Failed(OLD));
+        control.handleRequest(client, new ControlRequest.Failed(OLD, null));
         simulation.runFor(Duration.ofMinutes(1));
 
         assertThat(events).isEmpty();
@@ -410,7 +411,7 @@ class SocketControlProcessTest implements ControlProcess.Listener {
             };
         }
         client.recordRequest(eventLoop.getTimeMillis());
-        control.handleRequest(client, new ControlRequest.Attach(version));
+        control.handleRequest(client, new ControlRequest.Attach(version, null));
     }
 
     private void runModel(int version, String digest) throws IOException {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.agent.FakeCluster;
 import dev.koru.agent.SimulatedRobot;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.wire.RobotStatus.Condition;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,9 +25,9 @@ class StoppedRobotStatusTest {
                 eventLoop,
                 new SocketControlProcess.Options(
                         directory, Duration.ofMinutes(10), true, deadline -> {}, false, attached -> {}),
-                new HookRunner(eventLoop, Hooks.NONE, directory, directory),
+                new HookRunner(eventLoop, Components.MAIN, Hooks.NONE, directory, directory),
                 (digest, onResult) -> eventLoop.execute(() -> onResult.accept(false))));
-        control.handleRequest(new SocketClient(null), new ControlRequest.Attach(2));
+        control.handleRequest(new SocketClient(null), new ControlRequest.Attach(2, null));
         cluster.runSeconds(5);
         robot.agent.submitReport(SimulatedRobot.NORMAL_REPORT);
 

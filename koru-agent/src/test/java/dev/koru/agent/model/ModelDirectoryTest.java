@@ -57,6 +57,7 @@ class ModelDirectoryTest {
     private ModelStore origin;
     private ModelFingerprints fingerprints;
     private ModelDirectory models;
+    private List<String> retainedDigests = List.of();
 
     @BeforeEach
     void startOriginAndAgent() throws IOException {
@@ -111,7 +112,7 @@ class ModelDirectoryTest {
         fetchModel(first);
         assertThat(sumSentBytes()).isLessThan(fineTuned.length * 3L / 4);
         maxSentBytes = sumSentBytes() + fineTuned.length / 6;
-        models.fetchModel(second, () -> {});
+        models.fetchModel(second, retainedDigests, () -> {});
         simulation.runFor(Duration.ofSeconds(5));
         assertThat(root.resolve(second.getDigest())).doesNotExist();
         restartAgent();
@@ -302,13 +303,14 @@ class ModelDirectoryTest {
     }
 
     private void retainModels(ModelManifest... releases) {
-        models.retainModels(Stream.of(releases).map(ModelManifest::getDigest).toList(), List.of(releases));
+        retainedDigests = Stream.of(releases).map(ModelManifest::getDigest).toList();
+        models.retainModels(retainedDigests, List.of(releases));
         simulation.runFor(Duration.ofSeconds(1));
     }
 
     private void fetchModel(ModelManifest model) {
         CompletableFuture<Boolean> stored = new CompletableFuture<>();
-        models.fetchModel(model, () -> stored.complete(true));
+        models.fetchModel(model, retainedDigests, () -> stored.complete(true));
         simulation.awaitResult(stored, TIMEOUT);
         simulation.runFor(Duration.ofSeconds(1));
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.google.protobuf.ByteString;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.ClusterAddresses;
@@ -265,7 +266,7 @@ class ModelTransferTest {
                             });
         }
         simulation.runFor(Duration.ofSeconds(1));
-        assertThat(closeReasons).hasSize(12);
+        assertThat(closeReasons).hasSize(20 - 2 * Components.MAX_COUNT);
     }
 
     @Test
@@ -425,8 +426,8 @@ class ModelTransferTest {
         Path weights = directory.resolve(release.getDigest()).resolve("weights/layer 1.bin");
         for (int fetchIndex = 0; fetchIndex < 2; fetchIndex++) {
             AtomicInteger storedCount = new AtomicInteger();
-            models.fetchModel(release, storedCount::incrementAndGet);
-            models.fetchModel(release, storedCount::incrementAndGet);
+            models.fetchModel(release, List.of(), storedCount::incrementAndGet);
+            models.fetchModel(release, List.of(), storedCount::incrementAndGet);
             simulation.runFor(TIMEOUT);
 
             assertThat(storedCount).hasValue(2);
@@ -444,7 +445,7 @@ class ModelTransferTest {
         startOrigin("origin");
         maxServedBytes = 5 * content.length / 2;
         ModelDirectory models = openModels(directory);
-        models.fetchModel(release, () -> {});
+        models.fetchModel(release, List.of(), () -> {});
         simulation.runFor(TIMEOUT);
         ReleaseFile stored = release.getFilesList().stream()
                 .filter(file -> Files.exists(directory.resolve(file.getDigest())))
@@ -456,7 +457,7 @@ class ModelTransferTest {
         models.retainModels(List.of(release.getDigest()), List.of(release));
         maxServedBytes = 3 * content.length;
         CompletableFuture<Boolean> assembled = new CompletableFuture<>();
-        models.fetchModel(release, () -> assembled.complete(true));
+        models.fetchModel(release, List.of(), () -> assembled.complete(true));
         simulation.awaitResult(assembled, TIMEOUT);
 
         assertThat(Files.getAttribute(directory.resolve(release.getDigest()).resolve(stored.getPath()), "fileKey"))
@@ -475,7 +476,7 @@ class ModelTransferTest {
         for (String name : List.of("first", "second")) {
             CompletableFuture<Boolean> stored = new CompletableFuture<>();
             new DownloadingModelSource(createContext(simulation.addMachine(name), "cache"))
-                    .fetchModel(release, () -> stored.complete(true));
+                    .fetchModel(release, List.of(), () -> stored.complete(true));
             simulation.awaitResult(stored, TIMEOUT);
         }
 
@@ -633,7 +634,8 @@ class ModelTransferTest {
         simulation.getNetwork().setLatency(Duration.ofMillis(100));
         CompletableFuture<Boolean> stored = new CompletableFuture<>();
 
-        new DownloadingModelSource(createContext(robot, "cache")).fetchModel(release, () -> stored.complete(true));
+        new DownloadingModelSource(createContext(robot, "cache"))
+                .fetchModel(release, List.of(), () -> stored.complete(true));
 
         assertThat(simulation.awaitResult(stored, Duration.ofSeconds(20))).isTrue();
         assertThat(servedBytes).isEqualTo(1000 * content.length);
@@ -645,7 +647,7 @@ class ModelTransferTest {
         startOrigin("origin");
         robot.getDisk().setFreeBytes((32 << 20) + 2L * content.length + 1);
 
-        new DownloadingModelSource(createContext(robot, "origin")).fetchModel(release, () -> {});
+        new DownloadingModelSource(createContext(robot, "origin")).fetchModel(release, List.of(), () -> {});
         simulation.runFor(TIMEOUT);
 
         assertThat(servedBytes).isZero();
@@ -693,7 +695,7 @@ class ModelTransferTest {
         CompletableFuture<Boolean> stored = new CompletableFuture<>();
 
         new DownloadingModelSource(createContext(robot, "frozen", "gateway"))
-                .fetchModel(release, () -> stored.complete(true));
+                .fetchModel(release, List.of(), () -> stored.complete(true));
 
         assertThat(simulation.awaitResult(stored, Duration.ofSeconds(90))).isTrue();
     }

@@ -49,6 +49,18 @@ public record HealthReport(
                 List.of());
     }
 
+    public HealthReport withIntervalMillis(int newIntervalMillis) {
+        return new HealthReport(
+                newIntervalMillis,
+                working,
+                stuckCount,
+                safetyStopCount,
+                takeoverCount,
+                pickFailureCount,
+                pickAttemptCount,
+                readings);
+    }
+
     public HealthReport withReadings(List<MetricReading> newReadings) {
         return new HealthReport(
                 intervalMillis,

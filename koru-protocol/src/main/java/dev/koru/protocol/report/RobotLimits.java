@@ -1,5 +1,6 @@
 package dev.koru.protocol.report;
 
+import dev.koru.protocol.Components;
 import dev.koru.protocol.wire.ReportBlock;
 
 /** What one robot may send. The gateway closes a connection that exceeds a limit. */
@@ -25,6 +26,9 @@ public final class RobotLimits {
 
     /** The most counters and measured values in one report. */
     public static final int MAX_READINGS_PER_REPORT = 512;
+
+    /** The most components in a status. Beside those of its cluster, a robot can have some that a restore has erased. */
+    public static final int MAX_COMPONENTS = 2 * Components.MAX_COUNT;
 
     public static final int MAX_CAUSE_BYTES = 256;
     public static final int MAX_AGENT_VERSION_BYTES = 64;

@@ -15,14 +15,14 @@ import java.util.concurrent.Executor;
 record AdmittedModelSource(ModelSource source, ModelStore store, EventLoop eventLoop, Executor admission)
         implements ModelSource {
     @Override
-    public Cancellable fetchModel(ModelManifest manifest, ModelDownloader.Listener listener) {
+    public Cancellable fetchModel(ModelManifest manifest, List<String> baseDigests, ModelDownloader.Listener listener) {
         if (isStored(manifest)) {
-            return source.fetchModel(manifest, listener);
+            return source.fetchModel(manifest, baseDigests, listener);
         }
         CompletableFuture<Cancellable> download = new CompletableFuture<>();
         admission.execute(() -> eventLoop.execute(() -> {
             if (!download.isCancelled()) {
-                download.complete(source.fetchModel(manifest, listener));
+                download.complete(source.fetchModel(manifest, baseDigests, listener));
             }
         }));
         return () -> {

@@ -14,6 +14,7 @@ import dev.koru.agent.report.ReportContext;
 import dev.koru.agent.storage.AgentStorage;
 import dev.koru.agent.storage.DiskStorage;
 import dev.koru.agent.storage.MemoryStorage;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.runtime.Environment;
@@ -120,7 +121,9 @@ public final class SimulatedRobot {
                                     store,
                                     eventLoop,
                                     download -> host.admitDownload(download, recorder.isCanary())),
-                            controlProcess,
+                            component -> component.equals(Components.MAIN)
+                                    ? controlProcess
+                                    : new MemoryControlProcess(eventLoop, digest -> config.switchTime()),
                             config.verifier()));
             boot = Optional.of(new Boot(eventLoop, agent, controlProcess, link, tap));
             recorder.recordAgentRunning(true);
