@@ -1,4 +1,5 @@
 package dev.koru.api.client;
+import dev.koru.api.fleet.ComponentQuery;
 
 import dev.koru.api.csv.InventoryCsv;
 import dev.koru.api.endpoint.FleetEndpoints;
@@ -20,7 +21,7 @@ public record FleetClient(KoruClient client) {
     }
 
     public List<Cohort> listCohorts() {
-        return client.call(FleetEndpoints.LIST_COHORTS).items();
+        return client.call(FleetEndpoints.LIST_COHORTS, ComponentQuery.MAIN).items();
     }
 
     public List<Robot> listRobots(RobotQuery query) {

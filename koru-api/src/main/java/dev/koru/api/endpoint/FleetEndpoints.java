@@ -1,4 +1,5 @@
 package dev.koru.api.endpoint;
+import dev.koru.api.fleet.ComponentQuery;
 
 import static dev.koru.api.access.Role.OPERATOR;
 import static dev.koru.api.access.Role.VIEWER;
@@ -34,8 +35,8 @@ public final class FleetEndpoints {
             RobotRetirement.class,
             FleetSummary.class,
             "Remove robots from the inventory");
-    public static final Endpoint<NoParameters, ItemList<Cohort>> LIST_COHORTS = Endpoint.ofList(
-            READ, "/cohorts", VIEWER, NoParameters.class, Cohort.class, "List cohorts and their models");
+    public static final Endpoint<ComponentQuery, ItemList<Cohort>> LIST_COHORTS = Endpoint.ofList(
+            READ, "/cohorts", VIEWER, ComponentQuery.class, Cohort.class, "List cohorts and their models");
     public static final Endpoint<RobotQuery, ItemList<Robot>> LIST_ROBOTS =
             Endpoint.ofList(SLOW_READ, "/robots", VIEWER, RobotQuery.class, Robot.class, "List robots");
 

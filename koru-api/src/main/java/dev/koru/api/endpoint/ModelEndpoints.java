@@ -1,4 +1,5 @@
 package dev.koru.api.endpoint;
+import dev.koru.api.model.ComponentInfo;
 
 import static dev.koru.api.access.Role.OPERATOR;
 import static dev.koru.api.access.Role.VIEWER;
@@ -101,5 +102,9 @@ public final class ModelEndpoints {
             ModelDownloads.class,
             "Show how far the robots are with the download of a model");
 
-    private ModelEndpoints() {}
+    public static final Endpoint<NoParameters, ItemList<ComponentInfo>> LIST_COMPONENTS = Endpoint.ofList(READ, "/components", VIEWER, NoParameters.class, ComponentInfo.class, "List the robots' independently released models");
+
+public static final Endpoint<NoParameters, ItemList<ModelInfo>> LIST_FILE_MODELS = Endpoint.ofList(Endpoint.Kind.SLOW_READ, "/files/{name}/models", VIEWER, NoParameters.class, ModelInfo.class, "List the models that have the file with this digest");
+
+private ModelEndpoints() {}
 }

@@ -1,4 +1,9 @@
 package dev.koru.api.model;
+import dev.koru.api.fleet.ComponentQuery;
+import com.fasterxml.jackson.annotation.JsonSetter;
+
+import java.util.Objects;
+import com.fasterxml.jackson.annotation.Nulls;
 
 import java.time.Instant;
 import java.util.List;
@@ -27,7 +32,7 @@ public record ModelInfo(
         boolean deleted,
         List<String> labels,
         int fileCount,
-        List<ModelFile> files) {
+        List<ModelFile> files, @JsonSetter(nulls = Nulls.SET) String component) {
     /**
      * One file of a release.
      *
@@ -36,7 +41,10 @@ public record ModelInfo(
      */
     public record ModelFile(String path, @Nullable String hardwareRevision, String digest, long sizeBytes) {}
 
-    /** Describes a stored model of one file without labels. */
+    /** A release that predates components omits {@code component}. */
+public ModelInfo { component = Objects.requireNonNullElse(component, ComponentQuery.MAIN_NAME); }
+
+/** Describes a stored model of one file without labels. */
     public ModelInfo(
             String name,
             String digest,
@@ -45,6 +53,6 @@ public record ModelInfo(
             String registeredBy,
             boolean baseline,
             boolean recalled) {
-        this(name, digest, sizeBytes, registeredAt, registeredBy, baseline, recalled, false, List.of(), 1, List.of());
+        this(name, digest, sizeBytes, registeredAt, registeredBy, baseline, recalled, false, List.of(), 1, List.of(), ComponentQuery.MAIN_NAME);
     }
 }

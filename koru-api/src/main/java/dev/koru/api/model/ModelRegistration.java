@@ -1,4 +1,7 @@
 package dev.koru.api.model;
+import com.fasterxml.jackson.annotation.JsonInclude;
+
+import org.jspecify.annotations.Nullable;
 
 import dev.koru.api.Validation;
 
@@ -20,19 +23,29 @@ public record ModelRegistration(
         String signature,
         boolean baseline,
         boolean confirm,
-        int listingBytes) {
+        int listingBytes, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String component) {
     public static final long MAX_SIZE_BYTES = 64L << 30;
     public static final int MAX_LISTING_BYTES = 4 << 20;
 
     public ModelRegistration {
         Validation.requireName("name", name);
         Validation.requireDigest("digest", digest);
+
         Validation.requireRange("size_bytes", sizeBytes, 1, MAX_SIZE_BYTES);
         Validation.requireRange("listing_bytes", listingBytes, 0, Math.min(MAX_LISTING_BYTES, sizeBytes));
     }
 
-    /** Describes a model of one file. */
+    /** Describes a model of the component "main". */
+public ModelRegistration(String name, String digest, long sizeBytes, String signature, boolean baseline, boolean confirm, int listingBytes) {
+this(name, digest, sizeBytes, signature, baseline, confirm, listingBytes, null);
+}
+
+/** Describes a model of one file. */
     public ModelRegistration(String name, String digest, long sizeBytes, String signature, boolean baseline) {
         this(name, digest, sizeBytes, signature, baseline, false, 0);
     }
+
+public ModelRegistration withComponent(@Nullable String newComponent) {
+return new ModelRegistration(name, digest, sizeBytes, signature, baseline, confirm, listingBytes, newComponent);
+}
 }

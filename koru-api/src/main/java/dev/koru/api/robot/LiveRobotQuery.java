@@ -17,7 +17,7 @@ public record LiveRobotQuery(
         @Nullable Integer cohortId,
         @Nullable LiveState state,
         @Nullable String cursor,
-        int limit) {
+        int limit, @Nullable String component) {
     public static final int DEFAULT_LIMIT = 200;
     public static final int MAX_LIMIT = 10_000;
 
@@ -26,4 +26,8 @@ public record LiveRobotQuery(
         Validation.require(cursor == null || cursor.matches("\\d{1,9}"), "cursor does not belong to this query");
         limit = limit == 0 ? DEFAULT_LIMIT : limit;
     }
+
+/** Refers to the component "main". */
+public LiveRobotQuery(@Nullable String site, @Nullable String hardwareRevision, @Nullable String task, @Nullable Integer cohortId, @Nullable LiveState state, @Nullable String cursor, int limit) {
+this(site, hardwareRevision, task, cohortId, state, cursor, limit, null); }
 }

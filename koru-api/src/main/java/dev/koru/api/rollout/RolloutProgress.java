@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param outOfServiceCount connected robots of rolled-back cohorts that have no model to run
  * @param revokedCount robots that were revoked before they confirmed the rollback; no other count of a rollback includes them
  * @param revertConfirmed whether no robot is unreverted, remaining or revoked, so that none can have a rolled-back model
+ * @param unsupportedCount robots whose agents predate components, and so never receive the model; no other count includes them
  */
 public record RolloutProgress(
         int robotCount,
@@ -30,7 +31,7 @@ public record RolloutProgress(
         int remainingCount,
         int outOfServiceCount,
         int revokedCount,
-        boolean revertConfirmed) {
+        boolean revertConfirmed, int unsupportedCount) {
     public static final int MAX_LISTED_ROBOTS = 1000;
 
     /** What is known of the robots of a rollout's rollbacks. The CLI, the gauges and {@code revertConfirmed} derive from it. */

@@ -1,4 +1,9 @@
 package dev.koru.api.rollout;
+import dev.koru.api.fleet.ComponentQuery;
+import com.fasterxml.jackson.annotation.JsonSetter;
+
+import java.util.Objects;
+import com.fasterxml.jackson.annotation.Nulls;
 
 import dev.koru.api.Stamp;
 import java.time.Instant;
@@ -59,8 +64,11 @@ public record RolloutStatus(
         @Nullable Instant watchedUntil,
         List<String> omittedCohorts,
         @Nullable Integer assignedCohortCount,
-        @Nullable Integer assignedRobotCount) {
-    public RolloutStatus withOmittedCohorts(List<String> cohortNames) {
+        @Nullable Integer assignedRobotCount, @JsonSetter(nulls = Nulls.SET) String component) {
+    /** A release that predates components omits {@code component}. */
+public RolloutStatus { component = Objects.requireNonNullElse(component, ComponentQuery.MAIN_NAME); }
+
+public RolloutStatus withOmittedCohorts(List<String> cohortNames) {
         return new RolloutStatus(
                 id,
                 name,
@@ -88,6 +96,6 @@ public record RolloutStatus(
                 watchedUntil,
                 cohortNames,
                 assignedCohortCount,
-                assignedRobotCount);
+                assignedRobotCount, component);
     }
 }

@@ -99,7 +99,6 @@ class RevisionRetriesTest {
                 false,
                 null,
                 List.of(),
-                2,
-                20);
+                2, 20, "main");
     }
 }

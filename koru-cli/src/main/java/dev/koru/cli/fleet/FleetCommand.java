@@ -1,4 +1,6 @@
 package dev.koru.cli.fleet;
+import dev.koru.api.fleet.ComponentQuery;
+import dev.koru.cli.common.ComponentOption;
 
 import dev.koru.api.Validation;
 import dev.koru.api.access.RobotRevocation;
@@ -111,7 +113,8 @@ public final class FleetCommand {
     }
 
     @Command(name = "cohorts", description = "List the cohorts and their models.")
-    static final class ListCohorts extends ApiCommand {
+    static final class ListCohorts extends ApiCommand { @Mixin
+ComponentOption component;
         @Override
         protected void execute(KoruClient client) {
             FleetNames names = new FleetNames(client);
@@ -125,7 +128,7 @@ public final class FleetCommand {
                     .addColumn("KNOWN-GOOD", cohort -> names.formatModel(cohort.knownGoodModel()))
                     .addColumn("ROLLOUT", Cohort::rollout)
                     .addColumn("LABELS", cohort -> String.join(" ", cohort.labels()));
-            output.printResult(client.call(FleetEndpoints.LIST_COHORTS), table::formatItems);
+            output.printResult(client.call(FleetEndpoints.LIST_COHORTS, new ComponentQuery(component.getName())), table::formatItems);
         }
     }
 

@@ -1,4 +1,7 @@
 package dev.koru.cli.model;
+import java.util.stream.Collectors;
+import dev.koru.api.model.ComponentInfo;
+import dev.koru.cli.common.ComponentOption;
 
 import dev.koru.api.ActionRequest;
 import dev.koru.api.client.KoruClient;
@@ -30,11 +33,11 @@ import picocli.CommandLine.Parameters;
         subcommands = {
             RegisterCommand.class,
             ModelCommand.ListModels.class,
-            ModelCommand.Baseline.class,
+            ModelCommand.ListComponents.class, ModelCommand.Baseline.class,
             PrefetchCommand.class,
             ModelCommand.Downloads.class,
             ModelCommand.Label.class,
-            ModelCommand.Recall.class,
+            RecallCommand.class,
             ModelCommand.Delete.class,
             ModelCommand.ListUploads.class,
             ModelCommand.CancelUpload.class
@@ -56,7 +59,7 @@ public final class ModelCommand {
                     .addColumn("RECALLED", ModelInfo::recalled)
                     .addColumn("DELETED", ModelInfo::deleted)
                     .addColumn("LABELS", model -> String.join(" ", model.labels()));
-            output.printResult(client.call(ModelEndpoints.LIST_MODELS, page.toQuery()), table::formatItems);
+            output.printResult(client.call(ModelEndpoints.LIST_MODELS, page.toQuery()), list -> ComponentOption.addColumn(table, list.items(), ModelInfo::component).formatItems(list));
         }
     }
 
@@ -167,20 +170,15 @@ public final class ModelCommand {
         String model;
     }
 
-    @Command(name = "recall", description = "Revoke a model and return its cohorts to their previous model.")
-    static final class Recall extends ModelTargetCommand {
-        @Option(names = "--confirm", description = "Proceed even if robots would stop or lose their last fallback.")
-        boolean confirm;
-
-        @Mixin
-        ReasonOption reason;
-
-        @Override
-        protected void execute(KoruClient client) {
-            output.printResult(
-                    client.call(
-                            ModelEndpoints.RECALL_MODEL.forName(model), new RecallRequest(reason.getText(), confirm)),
-                    recalled -> "Recalled model " + recalled.name());
-        }
-    }
+    @Command(name = "components", description = "List the robots' independently released models.")
+static final class ListComponents extends ApiCommand {
+ @Override
+ protected void execute(KoruClient client) {
+  TextTable<ComponentInfo> table = new TextTable<ComponentInfo>().addColumn("COMPONENT", ComponentInfo::name)
+   .addColumn("KNOWN-GOOD", component -> component.knownGoodModels().stream().map(model -> model.name() + ": " + model.robotCount()).collect(Collectors.joining(", ")))
+   .addColumn("ACTIVE", component -> String.join(" ", component.activeRollouts()))
+   .addColumn("WATCHED", component -> String.join(" ", component.watchedRollouts()));
+  output.printResult(client.call(ModelEndpoints.LIST_COMPONENTS), table::formatItems);
+ }
+}
 }

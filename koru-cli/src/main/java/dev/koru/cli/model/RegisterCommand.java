@@ -1,4 +1,6 @@
 package dev.koru.cli.model;
+import picocli.CommandLine.Mixin;
+import dev.koru.cli.common.ComponentOption;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
@@ -58,7 +60,10 @@ final class RegisterCommand extends ApiCommand {
             description = "Name by which rollouts refer to the model.")
     String name;
 
-    @Option(names = "--known-good", description = "Make it the known-good model of every cohort that has none.")
+    @Mixin
+ComponentOption component;
+
+@Option(names = "--known-good", description = "Make it the known-good model of every cohort that has none.")
     boolean knownGood;
 
     @Option(names = "--confirm", description = "With --known-good, proceed even if robots report another model.")
@@ -92,7 +97,7 @@ final class RegisterCommand extends ApiCommand {
                 signature,
                 knownGood,
                 confirm,
-                content.getListing().length);
+                content.getListing().length, component.getName());
         ModelInfo registered = new ModelUploader(client, registration, content, output).registerModel();
         if (content.needsListingFile()) {
             output.printProgress("The release has an empty file or a listing above 8 KiB, so agents of feature level 6"
@@ -106,7 +111,7 @@ final class RegisterCommand extends ApiCommand {
                 throw e.withEarlierEffect("model " + name + " is registered; 'koru model label' sets its labels");
             }
         }
-        output.printResult(registered, model -> "Registered model " + model.name() + " with digest " + model.digest());
+        output.printResult(registered, model -> "Registered model " + model.name() + (component.getName() == null ? "" : " of component " + model.component()) + " with digest " + model.digest());
     }
 
     private List<ModelContent.Source> listSources() {

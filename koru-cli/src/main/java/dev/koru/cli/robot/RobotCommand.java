@@ -1,4 +1,6 @@
 package dev.koru.cli.robot;
+import picocli.CommandLine.Mixin;
+import dev.koru.cli.common.ComponentOption;
 
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.ItemList;
@@ -37,7 +39,7 @@ import picocli.CommandLine.Parameters;
         })
 public final class RobotCommand {
     private static String formatRobots(List<LiveRobot> robots) {
-        return new TextTable<LiveRobot>()
+        TextTable<LiveRobot> table = new TextTable<LiveRobot>()
                 .addColumn("ROBOT", LiveRobot::robotId)
                 .addColumn(
                         "COHORT",
@@ -50,11 +52,23 @@ public final class RobotCommand {
                 .addColumn("CERTIFICATE EXPIRES", LiveRobot::certificateExpiresAt)
                 .addColumn("CONDITION", LiveRobot::condition)
                 .addColumn("CAUSE", LiveRobot::cause)
-                .format(robots);
-    }
+                ;
+if (robots.stream().anyMatch(robot -> !robot.components().isEmpty())) {
+ table.addColumn("OTHER COMPONENTS", robot -> robot.components().stream().map(RobotCommand::formatComponent).collect(Collectors.joining(", ")));
+}
+return table.format(robots);
+}
+
+private static String formatComponent(LiveRobot.OtherComponent component) {
+ String problem = component.cause() == null ? component.condition() : component.cause();
+ return component.name() + ": " + TextFormats.formatValue(component.model()) + (problem == null || problem.equals("normal") ? "" : " (" + problem + ")");
+}
 
     @Command(name = "summary", description = "Count each site's robots by state and model.")
-    static final class Summary extends ApiCommand {
+    static final class Summary extends ApiCommand { @Mixin
+ComponentOption component;
+
+
         @Option(names = "--site", paramLabel = "SITE", description = "Count each cohort of this site instead.")
         @Nullable
         String site;
@@ -76,12 +90,15 @@ public final class RobotCommand {
                                     .map(count -> count.model() + ": " + count.robotCount())
                                     .collect(Collectors.joining(", ")));
             output.printResult(
-                    client.call(RobotEndpoints.COUNT_ROBOTS, new RobotCountsQuery(site)), table::formatItems);
+                    client.call(RobotEndpoints.COUNT_ROBOTS, new RobotCountsQuery(site, component.getName())), table::formatItems);
         }
     }
 
     @Command(name = "list", description = "List robots with their last reported state.")
-    static final class ListRobots extends ApiCommand {
+    static final class ListRobots extends ApiCommand { @Mixin
+ComponentOption component;
+
+
         @Option(names = "--site", paramLabel = "SITE", description = "Only this site.")
         @Nullable
         String site;
@@ -106,7 +123,7 @@ public final class RobotCommand {
                 LiveRobotPage page = client.call(
                         RobotEndpoints.LIST_LIVE_ROBOTS,
                         new LiveRobotQuery(
-                                site, hardwareRevision, task, null, state, cursor, LiveRobotQuery.MAX_LIMIT));
+                                site, hardwareRevision, task, null, state, cursor, LiveRobotQuery.MAX_LIMIT, component.getName()));
                 robots.addAll(page.robots());
                 cursor = page.nextCursor();
             } while (cursor != null);
@@ -115,7 +132,10 @@ public final class RobotCommand {
     }
 
     @Command(name = "timeline", description = "Show which models a robot ran, and who decided so.")
-    static final class Timeline extends ApiCommand {
+    static final class Timeline extends ApiCommand { @Mixin
+ComponentOption component;
+
+
         @Parameters(paramLabel = "ROBOT", description = "Id of the robot.")
         String robotId;
 
@@ -129,7 +149,7 @@ public final class RobotCommand {
                     .addColumn("ACTOR", RobotTimeline.ModelStart::actor)
                     .addColumn("APPROVED BY", RobotTimeline.ModelStart::approvedBy);
             output.printResult(
-                    client.call(RobotEndpoints.GET_TIMELINE, new TimelineQuery(robotId)),
+                    client.call(RobotEndpoints.GET_TIMELINE, new TimelineQuery(robotId, component.getName())),
                     timeline -> (timeline.robot() == null
                                     ? "The robot is retired.\n"
                                     : formatRobots(List.of(timeline.robot())))

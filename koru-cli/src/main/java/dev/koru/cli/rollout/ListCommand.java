@@ -1,4 +1,5 @@
 package dev.koru.cli.rollout;
+import dev.koru.cli.common.ComponentOption;
 
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.RolloutEndpoints;
@@ -23,6 +24,6 @@ final class ListCommand extends ApiCommand {
                 .addColumn("STARTED", RolloutStatus::startedAt)
                 .addColumn("STAGE", RolloutText::formatStage)
                 .addColumn("STATE", RolloutText::formatState);
-        output.printResult(client.call(RolloutEndpoints.LIST_ROLLOUTS, page.toQuery()), table::formatItems);
+        output.printResult(client.call(RolloutEndpoints.LIST_ROLLOUTS, page.toQuery()), list -> ComponentOption.addColumn(table, list.items(), RolloutStatus::component).formatItems(list));
     }
 }

@@ -1,4 +1,7 @@
 package dev.koru.cli.rollout;
+import picocli.CommandLine.Option;
+import java.util.Optional;
+import dev.koru.cli.common.ExitCodes;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
@@ -21,13 +24,17 @@ final class StartCommand extends ApiCommand {
     @Parameters(paramLabel = "FILE", description = "Rollout spec in YAML.")
     Path file;
 
-    @Mixin
-    WaitOptions wait;
+    @Option(names = "--queue", description = "Wait until no active rollout of the component overlaps the targets, and start then.")
+boolean queue;
+
+@Mixin
+WaitOptions wait;
 
     @Override
     protected void execute(KoruClient client) throws IOException, InterruptedException {
-        RolloutStatus status = startOrReattach(client, Yaml.readRequest(file, RolloutSpec.class));
-        setExitCode(wait.reportRollout(client, status, RolloutWatcher.Goal.ENDED, output));
+        RolloutSpec spec = Yaml.readRequest(file, RolloutSpec.class);
+  Optional<RolloutStatus> status = queue ? wait.watcher.awaitStart(() -> startOrReattach(client, spec), output) : Optional.of(startOrReattach(client, spec));
+  setExitCode(status.isEmpty() ? ExitCodes.WAIT_TIMEOUT : wait.reportRollout(client, status.get(), RolloutWatcher.Goal.ENDED, output));
     }
 
     private RolloutStatus startOrReattach(KoruClient client, RolloutSpec spec) {

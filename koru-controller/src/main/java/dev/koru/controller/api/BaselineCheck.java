@@ -1,4 +1,5 @@
 package dev.koru.controller.api;
+import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
@@ -72,7 +73,7 @@ final class BaselineCheck {
     }
 
     /** A rolled-back model cannot be a baseline, also if a restore has lost the rollback and only its canaries have it again. */
-    private CompletableFuture<Void> checkLostRollback(ControllerState state, Command.Builder command) {
+    private CompletableFuture<Void> checkLostRollback(ControllerState clusterState, Command.Builder command) { ControllerState state = ComponentStates.selectByCommand(clusterState, command.build());
         if (!command.hasSetBaseline() && !command.getRegisterModel().getBaseline()) {
             return CompletableFuture.allOf();
         }
@@ -80,7 +81,7 @@ final class BaselineCheck {
                 ? command.getSetBaseline().getDigest()
                 : command.getRegisterModel().getManifest().getDigest();
         long modelId = ModelDigests.toModelId(digest);
-        return requests.callOnReplica(tracker::listObservedModels).thenAccept(partitions -> {
+        return requests.callOnReplica(() -> tracker.listObservedModels(state.getSelectedComponent())).thenAccept(partitions -> {
             BitSet reportingCohorts = Cohorts.toSet(partitions.stream()
                     .flatMap(observed -> observed.getCountsList().stream())
                     .filter(count -> count.getModelId() == modelId)
@@ -99,7 +100,7 @@ final class BaselineCheck {
     }
 
     /** Fails with {@link ErrorCode#UNAVAILABLE} if robots get a model, and a partition has not told which they run. */
-    private CompletableFuture<ModelChanges> findChanges(ControllerState before, Command.Builder command) {
+    private CompletableFuture<ModelChanges> findChanges(ControllerState clusterState, Command.Builder command) { ControllerState before = ComponentStates.selectByCommand(clusterState, command.build());
         ControllerState after = Commands.applyCommand(before, command.build());
         Assignments assignments = DesiredStates.buildAssignments(after);
         BitSet assigned = Cohorts.subtract(findCohortsWithoutModel(before), findCohortsWithoutModel(after));
@@ -111,7 +112,7 @@ final class BaselineCheck {
         int partitionCount = assigned.intersects(Cohorts.findOccupied(after.getInventory()))
                 ? after.getTopology().getPartitionsCount()
                 : 0;
-        return requests.startOnReplica(() -> awaitObservedModels(partitionCount, MAX_POLL_COUNT))
+        return requests.startOnReplica(() -> awaitObservedModels(before.getSelectedComponent(), partitionCount, MAX_POLL_COUNT))
                 .thenApply(partitions -> {
                     ModelChanges changes = new ModelChanges(after.getInventory().getTable());
                     partitions.stream()
@@ -165,9 +166,9 @@ final class BaselineCheck {
         return countsByCohort;
     }
 
-    private CompletableFuture<List<ObservedModels>> awaitObservedModels(int partitionCount, int remainingPollCount) {
+    private CompletableFuture<List<ObservedModels>> awaitObservedModels(String component, int partitionCount, int remainingPollCount) {
         if (tracker.hasCurrentObservations(partitionCount)) {
-            return CompletableFuture.completedFuture(tracker.listObservedModels());
+            return CompletableFuture.completedFuture(tracker.listObservedModels(component));
         }
         if (remainingPollCount == 0) {
             return CompletableFuture.failedFuture(
@@ -177,7 +178,7 @@ final class BaselineCheck {
         }
         CompletableFuture<Void> delay = new CompletableFuture<>();
         requests.getReplica().getEventLoop().schedule(POLL_PERIOD, () -> delay.complete(null));
-        return delay.thenCompose(elapsed -> awaitObservedModels(partitionCount, remainingPollCount - 1));
+        return delay.thenCompose(elapsed -> awaitObservedModels(component, partitionCount, remainingPollCount - 1));
     }
 
     private static BitSet findCohortsWithoutModel(ControllerState state) {

@@ -1,4 +1,7 @@
 package dev.koru.controller.api;
+import java.util.BitSet;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.cluster.NodeContext;
@@ -372,16 +375,19 @@ record ClusterDescriber(
     }
 
     private void addBaselineWarning(List<String> warnings) {
-        Inventory inventory = local.state().getInventory();
-        long cohortCount =
-                Cohorts.subtract(Cohorts.findOccupied(inventory), Cohorts.findCacheCohorts(local.state())).stream()
-                        .filter(cohortId -> Lineages.getLineage(local.state().getLineages(), cohortId)
-                                        .getPromotionsCount()
-                                == 0)
-                        .count();
+BitSet lacking = Cohorts.subtract(Cohorts.findOccupied(local.state().getInventory()), Cohorts.findCacheCohorts(local.state()));
+BitSet unassigned = (BitSet) lacking.clone();
+BitSet cleared = new BitSet();
+// A cohort need not have every component.
+for (ControllerState scoped : ComponentStates.selectEach(local.state())) {
+ unassigned.and(Lineages.findCohorts(scoped.getLineages(), lineage -> lineage.getPromotionsCount() == 0));
+ cleared.or(Lineages.findCohorts(scoped.getLineages(), lineage -> lineage.getClearedPromotionsCount() > 0));
+}
+lacking.and(Cohorts.unite(unassigned, cleared));
+int cohortCount = lacking.cardinality();
         if (cohortCount > 0) {
             warnings.add(
-                    cohortCount + " cohorts have no known-good model, so their robots keep the models that they have."
+                    cohortCount + " cohorts have no known-good model" + (local.state().getOtherComponentsCount() == 0 ? "" : " in some component") + ", so their robots keep the models that they have."
                             + " To declare the model that they run, run: koru model baseline MODEL");
         }
     }

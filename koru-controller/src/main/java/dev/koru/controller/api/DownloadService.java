@@ -1,4 +1,5 @@
 package dev.koru.controller.api;
+import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.MutationContext;
@@ -52,7 +53,7 @@ public final class DownloadService implements DownloadApi {
 
     @Override
     public CompletableFuture<ModelDownloads> getDownloads(String model) {
-        return requests.readState().thenCompose(state -> {
+        return requests.readState().thenApply(state -> ComponentStates.selectByModel(state, model)).thenCompose(state -> {
             checkSupport(state, "the progress of downloads");
             String digest = Models.getModel(state, model).getManifest().getDigest();
             Assignments assignments = DesiredStates.buildAssignments(state);

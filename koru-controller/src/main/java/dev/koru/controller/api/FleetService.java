@@ -1,4 +1,6 @@
 package dev.koru.controller.api;
+import dev.koru.api.fleet.ComponentQuery;
+import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
@@ -96,8 +98,8 @@ public final class FleetService implements FleetApi {
     }
 
     @Override
-    public CompletableFuture<List<Cohort>> listCohorts() {
-        return requests.readState().thenApply(FleetService::describeCohorts);
+    public CompletableFuture<List<Cohort>> listCohorts(ComponentQuery query) {
+        return requests.readState().thenApply(state -> describeCohorts(ComponentStates.selectByName(state, query.component())));
     }
 
     @Override
@@ -167,8 +169,7 @@ public final class FleetService implements FleetApi {
         Map<Long, String> rolloutNames = Rollouts.listActive(state).stream()
                 .collect(Collectors.toMap(RolloutRecord::getId, RolloutRecord::getName));
         Map<Integer, String> oldArmRolloutNames = new HashMap<>();
-        state.getRolloutsList()
-                .forEach(rollout -> rollout.getOldArmCohortIdsList()
+        state.getRolloutsList().stream().filter(rollout -> ComponentStates.isSelected(state, rollout)).forEach(rollout -> rollout.getOldArmCohortIdsList()
                         .forEach(cohortId -> oldArmRolloutNames.put(cohortId, rollout.getName())));
         List<Cohort> cohorts = new ArrayList<>();
         for (FleetTable.Cohort cohort : table.getCohortsList()) {

@@ -1,4 +1,6 @@
 package dev.koru.controller.api;
+import dev.koru.protocol.Components;
+import dev.koru.api.model.ComponentInfo;
 
 import dev.koru.api.ActionRequest;
 import dev.koru.api.MutationContext;
@@ -57,7 +59,14 @@ public final class ModelService implements ModelApi {
     }
 
     @Override
-    public CompletableFuture<ModelInfo> setBaseline(MutationContext context, String model, BaselineRequest request) {
+public CompletableFuture<List<ComponentInfo>> listComponents() { return requests.readState().thenApply(ComponentDescriber::describeComponents); }
+
+@Override
+public CompletableFuture<List<ModelInfo>> listModelsWithFile(String fileDigest) {
+ return requests.readState().thenCompose(state -> uploads.findModelsWithFile(state, fileDigest)).thenApply(models -> models.stream().map(ModelService::describeModel).toList());
+}
+
+@Override public CompletableFuture<ModelInfo> setBaseline(MutationContext context, String model, BaselineRequest request) {
         Command.Builder command = requests.createCommand(
                         context, "model.baseline", model, StoredDocuments.formatAuditDetail(request.toSelector()))
                 .setConfirmed(request.confirm());
@@ -138,7 +147,6 @@ public final class ModelService implements ModelApi {
                                 file.getPath(),
                                 file.getHardwareRevision().isEmpty() ? null : file.getHardwareRevision(),
                                 file.getDigest(),
-                                file.getSizeBytes()))
-                        .toList());
+                                file.getSizeBytes())).toList(), Components.toDisplayName(manifest.getComponent()));
     }
 }

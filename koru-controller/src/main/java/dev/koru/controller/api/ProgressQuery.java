@@ -83,8 +83,7 @@ final class ProgressQuery {
                 .thenCombine(
                         revertCheck.fetchResult(),
                         (finished, reverts) -> new RolloutProgress(
-                                countRobots(reachedCohorts, statusless),
-                                desiredCount,
+                                countRobots(reachedCohorts, statusless) - unreachable.join().getUnsupportedRobotCount(), desiredCount - desired.join().getUnsupportedRobotCount(),
                                 desired.join().getMatchCount()
                                         + undesired.join().getMatchCount(),
                                 unreachable.join().getMatchCount(),
@@ -93,11 +92,11 @@ final class ProgressQuery {
                                         reverts.expiredLeaseCount(),
                                         reverts.unreverted().count()),
                                 listDivergentRobots(reverts, inspected.join()),
-                                Math.max(0, desiredCount - desired.join().getMatchCount()),
+                                Math.max(0, desiredCount - desired.join().getUnsupportedRobotCount() - desired.join().getMatchCount()),
                                 reverts.remaining().count(),
                                 reverts.outOfService().count(),
                                 reverts.revoked().count(),
-                                /* revertConfirmed= */ false));
+                                /* revertConfirmed= */ false, unreachable.join().getUnsupportedRobotCount()));
     }
 
     private int countRobots(BitSet cohortIds, StatuslessRobots statusless) {

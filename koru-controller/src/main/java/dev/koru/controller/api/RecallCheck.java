@@ -1,4 +1,5 @@
 package dev.koru.controller.api;
+import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.ApiException;
 import dev.koru.controller.gate.PartitionTracker;
@@ -23,7 +24,7 @@ record RecallCheck(PartitionTracker tracker) {
      * Throws {@link ApiException} if {@code command} is unconfirmed and may stop such robots. The refusal is provisional,
      * because {@code state} may lack a baseline. Call it on the replica's event loop.
      */
-    void checkCommand(ControllerState state, Command command) {
+    void checkCommand(ControllerState clusterState, Command command) { ControllerState state = ComponentStates.selectByCommand(clusterState, command);
         OptionalInt modelIndex = Models.findIndex(state, command.getRecallModel());
         if (command.getConfirmed() || modelIndex.isEmpty()) {
             return;
@@ -42,7 +43,7 @@ record RecallCheck(PartitionTracker tracker) {
         // A refusal of the token takes precedence over the advice to confirm.
         Policies.checkCommand(state, command);
         long modelId = ModelDigests.toModelId(digest);
-        BitSet holders = Cohorts.toSet(tracker.listObservedModels().stream()
+        BitSet holders = Cohorts.toSet(tracker.listObservedModels(state.getSelectedComponent()).stream()
                 .flatMap(observed -> observed.getCountsList().stream())
                 .filter(count -> count.getModelId() == modelId && unmanaged.get(count.getCohortId()))
                 .mapToInt(ObservedModels.Count::getCohortId));

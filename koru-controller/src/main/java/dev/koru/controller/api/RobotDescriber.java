@@ -1,4 +1,8 @@
 package dev.koru.controller.api;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import dev.koru.protocol.Components;
+import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.json.Json;
 import dev.koru.api.robot.LiveRobot;
@@ -32,14 +36,20 @@ final class RobotDescriber {
     private final ControllerState state;
     private final FleetTable table;
     private final Assignments assignments;
-    private final ModelNames models;
+    /** The components that a description of "main" includes. */
+private final SortedMap<String, Assignments> otherAssignments = new TreeMap<>();
+
+private final ModelNames models;
     private final Set<String> revokedNames;
 
     RobotDescriber(ControllerState state) {
         this.state = state;
         table = state.getInventory().getTable();
         assignments = DesiredStates.buildAssignments(state);
-        models = new ModelNames(state);
+        if (state.getSelectedComponent().equals(Components.MAIN)) {
+state.getOtherComponentsMap().keySet().forEach(component -> otherAssignments.put(component, DesiredStates.buildAssignments(ComponentStates.selectComponent(state, component))));
+}
+models = new ModelNames(state);
         revokedNames = Set.copyOf(state.getRevocations().getRobotNamesList());
     }
 
@@ -55,19 +65,31 @@ final class RobotDescriber {
                 robot.getCohortId(),
                 getState(robot),
                 robot.hasStatus() ? models.getName(status.getRunningModelId()) : null,
-                DesiredStates.findDesiredDigest(DesiredStates.getState(assignments, robot.getCohortId()))
-                        .map(digest -> models.getName(ModelDigests.toModelId(digest)))
-                        .orElse(null),
-                robot.hasStatus() ? Json.formatEnum(status.getCondition()).replace("condition_", "") : null,
+                findDesiredName(assignments, robot), robot.hasStatus() ? formatCondition(status) : null,
                 findCause(robot),
                 robot.hasLastSeenAgeMillis() ? robot.getLastSeenAgeMillis() : null,
                 toNullIfEmpty(status.getAgentVersion()),
                 expirySeconds > 0 && expirySeconds < Instant.MAX.getEpochSecond()
                         ? Instant.ofEpochSecond(expirySeconds)
-                        : null);
-    }
+                        : null, otherAssignments.entrySet().stream().map(entry -> describeComponent(robot, entry.getKey(), entry.getValue())).filter(other -> other.model() != null || other.desiredModel() != null).toList());
+}
 
-    WorstRobot describeWorstRobot(WorstRobots.Robot robot, String metric) {
+private LiveRobot.OtherComponent describeComponent(RobotStatusPage.Robot robot, String component, Assignments own) {
+ Optional<RobotStatus> status = Components.findStatus(robot.getStatus(), component);
+ return new LiveRobot.OtherComponent(component,
+   status.filter(found -> found.getRunningModelId() != 0).map(found -> models.getName(found.getRunningModelId())).orElse(null),
+   findDesiredName(own, robot),
+   status.map(RobotDescriber::formatCondition).orElse(null),
+   robot.hasStatus() && !robot.getStatus().getSupportsComponents() ? "upgrade the agent: it predates components" : status.map(found -> toNullIfEmpty(found.getCause())).orElse(null));
+}
+
+private @Nullable String findDesiredName(Assignments own, RobotStatusPage.Robot robot) {
+ return DesiredStates.findDesiredDigest(DesiredStates.getState(own, robot.getCohortId())).map(digest -> models.getName(ModelDigests.toModelId(digest))).orElse(null);
+}
+
+private static String formatCondition(RobotStatus status) { return Json.formatEnum(status.getCondition()).replace("condition_", ""); }
+
+WorstRobot describeWorstRobot(WorstRobots.Robot robot, String metric) {
         FleetTable.Cohort cohort = table.getCohorts(robot.getCohortId());
         return new WorstRobot(
                 getRobotName(robot.getRobotId()),

@@ -1,4 +1,5 @@
 package dev.koru.controller.api;
+import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.Validation;
 import dev.koru.api.json.Json;
@@ -105,7 +106,7 @@ record RobotRanker(PartitionCaller partitions, ControllerState state, RolloutRec
     private BitSet selectCohorts(WorstRobotQuery query) {
         FleetTable table = state.getInventory().getTable();
         BitSet members =
-                Cohorts.unite(Rollouts.getTargetCohorts(rollout), Rollouts.getMonitoredCohorts(state, rollout));
+                Cohorts.unite(Rollouts.getTargetCohorts(rollout), Rollouts.getMonitoredCohorts(ComponentStates.selectComponent(state, rollout), rollout));
         return Cohorts.toSet(members.stream().filter(cohortId -> switch (getScope(query)) {
             case FLEET -> true;
             case SITE -> Cohorts.getSite(table, cohortId).getName().equals(query.scopeName());

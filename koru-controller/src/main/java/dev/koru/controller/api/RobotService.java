@@ -1,4 +1,5 @@
 package dev.koru.controller.api;
+import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
@@ -51,9 +52,8 @@ public final class RobotService implements RobotApi {
 
     @Override
     public CompletableFuture<List<RobotCounts>> countRobots(RobotCountsQuery query) {
-        return requests.readState()
-                .thenCompose(state -> requests.callOnReplica(() -> new Observations(
-                                tracker.listObservedModels(),
+        return readState(query.component()).thenCompose(state -> requests.callOnReplica(() -> new Observations(
+                                tracker.listObservedModels(state.getSelectedComponent()),
                                 tracker.hasCurrentObservations(
                                         state.getTopology().getPartitionsCount())))
                         .thenCompose(observed -> countRobots(state, observed, query)));
@@ -82,7 +82,7 @@ public final class RobotService implements RobotApi {
 
     @Override
     public CompletableFuture<LiveRobotPage> listRobots(LiveRobotQuery query) {
-        return requests.readState().thenCompose(state -> {
+        return readState(query.component()).thenCompose(state -> {
             BitSet cohortIds =
                     Cohorts.toSet(selectCohorts(state, query.site(), query.hardwareRevision(), query.task()).stream()
                             .filter(cohortId -> query.cohortId() == null || query.cohortId() == cohortId));
@@ -103,7 +103,7 @@ public final class RobotService implements RobotApi {
 
     @Override
     public CompletableFuture<RobotTimeline> getTimeline(TimelineQuery query) {
-        return requests.readState().thenCompose(state -> {
+        return readState(query.component()).thenCompose(state -> {
             int robotId = state.getInventory().getTable().getRobotNamesList().indexOf(query.robotId());
             if (robotId < 0) {
                 throw ApiException.notFound("robot " + Validation.quote(query.robotId()) + " is not in the inventory");
@@ -113,7 +113,7 @@ public final class RobotService implements RobotApi {
                             state,
                             IngestRequest.newBuilder()
                                     .setRobotStatusQuery(RobotStatusQuery.newBuilder()
-                                            .addRobotIds(robotId)
+                                            .setComponent(state.getSelectedComponent()).addRobotIds(robotId)
                                             .setLimit(1)
                                             .setIncludeModelChanges(true)
                                             .setIncludeSpooledModels(true)))
@@ -131,7 +131,11 @@ public final class RobotService implements RobotApi {
                         .listWorstRobots(query));
     }
 
-    private static BitSet selectCohorts(
+    private CompletableFuture<ControllerState> readState(@Nullable String component) {
+return requests.readState().thenApply(state -> ComponentStates.selectByName(state, component));
+}
+
+private static BitSet selectCohorts(
             ControllerState state, @Nullable String site, @Nullable String hardwareRevision, @Nullable String task) {
         return Cohorts.selectCohorts(
                 state.getInventory(),

@@ -17,7 +17,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads robot statuses from all partitions, each of which answers once it has applied {@code state}. */
+/** Reads robot statuses from all partitions, each of which answers once it has applied {@code state}, for its selected component. */
 record RobotStatusReader(PartitionCaller partitions, ControllerState state, Assignments assignments) {
     static final int MAX_PAGE_SIZE = 100_000;
 
@@ -35,7 +35,7 @@ record RobotStatusReader(PartitionCaller partitions, ControllerState state, Assi
                         state,
                         cohortIds,
                         ids -> IngestRequest.newBuilder()
-                                .setRobotStatusQuery(query.clone().addAllCohortIds(ids)))
+                                .setRobotStatusQuery(query.clone().setComponent(state.getSelectedComponent()).addAllCohortIds(ids)))
                 .thenApply(RobotStatusReader::mergeResponses);
     }
 
@@ -87,7 +87,7 @@ record RobotStatusReader(PartitionCaller partitions, ControllerState state, Assi
 
     private CompletableFuture<RobotStatusPage> sendQuery(RobotStatusQuery.Builder query) {
         return partitions
-                .sendToAll(state, IngestRequest.newBuilder().setRobotStatusQuery(query))
+                .sendToAll(state, IngestRequest.newBuilder().setRobotStatusQuery(query.setComponent(state.getSelectedComponent())))
                 .thenApply(RobotStatusReader::mergeResponses);
     }
 
@@ -100,7 +100,7 @@ record RobotStatusReader(PartitionCaller partitions, ControllerState state, Assi
     private static RobotStatusPage mergePages(RobotStatusPage first, RobotStatusPage second) {
         return first.toBuilder()
                 .addAllRobots(second.getRobotsList())
-                .addAllDownloads(second.getDownloadsList())
+                .addAllDownloads(second.getDownloadsList()).setUnsupportedRobotCount(first.getUnsupportedRobotCount() + second.getUnsupportedRobotCount())
                 .setMatchCount(first.getMatchCount() + second.getMatchCount())
                 .build();
     }

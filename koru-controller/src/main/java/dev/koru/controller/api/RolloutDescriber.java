@@ -1,4 +1,6 @@
 package dev.koru.controller.api;
+import dev.koru.protocol.Components;
+import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.rollout.Explanation;
 import dev.koru.api.rollout.RolloutSpec;
@@ -64,15 +66,14 @@ record RolloutDescriber(ControllerState state, Map<Long, Explanation> explanatio
                 Rollouts.isWatched(rollout) ? Instant.ofEpochMilli(rollout.getWatchEndEpochMillis()) : null,
                 List.of(),
                 assigned.cardinality(),
-                Cohorts.countRobots(state.getInventory(), assigned));
+                Cohorts.countRobots(state.getInventory(), assigned), Components.toDisplayName(rollout.getModel().getComponent()));
     }
 
     private BitSet findAssignedCohorts(RolloutRecord rollout) {
         BitSet cohortIds = Rollouts.getCandidateCohorts(rollout);
         if (!Rollouts.isActive(rollout)) {
-            cohortIds.and(Lineages.findCohorts(
-                    state.getLineages(), lineage -> Lineages.getPromotingRolloutId(lineage) == rollout.getId()));
-            Rollouts.listActive(state).forEach(active -> cohortIds.andNot(Rollouts.getCandidateCohorts(active)));
+            ControllerState scoped = ComponentStates.selectComponent(state, rollout); cohortIds.and(Lineages.findCohorts(scoped.getLineages(), lineage -> Lineages.getPromotingRolloutId(lineage) == rollout.getId()));
+            Rollouts.listSelectedActive(scoped).forEach(active -> cohortIds.andNot(Rollouts.getCandidateCohorts(active)));
         }
         return cohortIds;
     }

@@ -1,4 +1,5 @@
 package dev.koru.controller.api;
+import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.PageQuery;
 import dev.koru.api.rollout.Decision;
@@ -72,8 +73,8 @@ final class RolloutQueries {
             RolloutRecord record = Rollouts.getRollout(state, rollout);
             return progressCache.getResult(
                     List.of(record.getId(), state.getStamp()),
-                    () -> requests.callOnReplica(() -> Map.entry(observer.get(), tracker.listObservedModels()))
-                            .thenCompose(local -> new ProgressQuery(partitions, state, record, local.getKey())
+                    () -> requests.callOnReplica(() -> Map.entry(observer.get(), tracker.listObservedModels(record.getModel().getComponent())))
+                            .thenCompose(local -> new ProgressQuery(partitions, ComponentStates.selectComponent(state, record), record, local.getKey())
                                     .fetchProgress(local.getValue())));
         });
     }

@@ -1,4 +1,5 @@
 package dev.koru.controller.api;
+import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.MutationContext;
@@ -65,7 +66,7 @@ final class RolloutStarter {
     CompletableFuture<RolloutPlan> planRollout(RolloutSpec spec) {
         return requests.readState()
                 .thenCompose(state -> createRollout(state, spec, false, true)
-                        .thenApplyAsync(start -> describePlan(state, start.getRollout()), requests.getBulkWorker()));
+                        .thenApplyAsync(start -> describePlan(ComponentStates.selectComponent(state, start.getRollout()), start.getRollout()), requests.getBulkWorker()));
     }
 
     private RolloutPlan describePlan(ControllerState state, RolloutRecord rollout) {
@@ -118,7 +119,7 @@ final class RolloutStarter {
                     return model.getName().equals(subject)
                             && Rollouts.listActive(state).stream()
                                     .noneMatch(active -> active.getName().equals(subject))
-                            && !StartValidator.findRevokingCohorts(state, model.getDigest())
+                            && !StartValidator.findRevokingCohorts(ComponentStates.selectComponent(state, model.getComponent()), model.getDigest())
                                     .isEmpty();
                 })
                 .map(spec -> spec.withName(request.name()));
@@ -158,7 +159,7 @@ final class RolloutStarter {
 
     /** If {@code reproducible}, the first draw depends on the seed and not on the history. */
     private CompletableFuture<StartRollout.Builder> createRollout(
-            ControllerState state, RolloutSpec spec, boolean retry, boolean reproducible) {
+            ControllerState clusterState, RolloutSpec spec, boolean retry, boolean reproducible) { ControllerState state = ComponentStates.selectByModel(clusterState, spec.model());
         FreezeWindows.checkWindows(spec);
         RolloutPlanner planner = new RolloutPlanner(state, spec, retry);
         heapLimit.checkStart(state, planner.getTargets().cardinality());

@@ -1,4 +1,5 @@
 package dev.koru.controller.api;
+import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.json.Json;
 import dev.koru.api.robot.RobotTimeline;
@@ -153,7 +154,7 @@ final class TimelineBuilder {
 
     private List<DecisionRecord> listDecisions(int pastCohortId) {
         return state.getDecisionsList().stream()
-                .filter(Rollouts::hasRollout)
+                .filter(decision -> Rollouts.hasRollout(decision) && ComponentStates.isSelected(state, getRollout(decision)))
                 .filter(decision -> decision.getCohortIdsCount() == 0
                         ? pastCohortId >= 0
                                 && Rollouts.getTargetCohorts(getRollout(decision))

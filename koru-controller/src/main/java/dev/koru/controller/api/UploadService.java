@@ -1,4 +1,7 @@
 package dev.koru.controller.api;
+import java.util.Objects;
+import dev.koru.protocol.Components;
+import dev.koru.controller.proto.ModelRecord;
 
 import com.google.protobuf.ByteString;
 import dev.koru.api.ApiException;
@@ -111,7 +114,7 @@ public final class UploadService implements UploadApi {
                     ModelManifest.Builder manifest = Models.findKeptModel(state, registration.digest())
                             .orElseThrow(() -> createIncompleteError(registration))
                             .toBuilder()
-                            .clearSigningKey()
+                            .clearSigningKey().clearComponent()
                             .mergeFrom(signed.toBuilder().clearSizeBytes().build());
                     return accessDisk(() -> writer.countMissingBytes(manifest.build()))
                             .thenCompose(missingBytes -> {
@@ -158,7 +161,20 @@ public final class UploadService implements UploadApi {
         });
     }
 
-    /** Begins a registration whose content arrives in one request. */
+    /** Fails if this controller lacks the listing of a stored release, because the result would then be incomplete. */
+CompletableFuture<List<ModelRecord>> findModelsWithFile(ControllerState state, String fileDigest) {
+ return accessDisk(() -> {
+  List<ModelRecord> holders = new ArrayList<>();
+  for (ModelRecord model : state.getModelsList()) {
+   ModelManifest manifest = model.getManifest();
+   Map<String, Long> sizesByDigest = model.getDeleted() ? Releases.getFileSizes(manifest) : writer.findFileSizes(manifest).orElseThrow(() -> new ApiException(ErrorCode.UNAVAILABLE, "the leader has not received the listing of release '" + manifest.getName() + "' yet"));
+   if (sizesByDigest.containsKey(fileDigest)) { holders.add(model); }
+  }
+  return holders;
+ });
+}
+
+/** Begins a registration whose content arrives in one request. */
     CompletableFuture<ModelUpload> openUpload(ModelRegistration registration) {
         return checkRegistration(registration)
                 .thenCompose(signed -> new SingleRequestUpload(
@@ -265,7 +281,7 @@ public final class UploadService implements UploadApi {
 
     private Command.Builder createCommand(
             MutationContext context, ModelRegistration registration, ModelManifest manifest) {
-        String detail = manifest.getDigest() + (registration.baseline() ? " as a baseline" : "");
+        String detail = manifest.getDigest() + (manifest.getComponent().isEmpty() ? "" : " of component " + manifest.getComponent()) + (registration.baseline() ? " as a baseline" : "");
         return requests.createCommand(context, "model.register", manifest.getName(), detail)
                 .setConfirmed(registration.confirm())
                 .setRegisterModel(
@@ -274,8 +290,10 @@ public final class UploadService implements UploadApi {
 
     private static ModelManifest createManifest(ModelRegistration registration) {
         Validation.require(!ModelDigests.isValid(registration.name()), "name must not have the form of a digest");
-        ModelManifest.Builder manifest = ModelManifest.newBuilder()
-                .setName(registration.name())
+        String component = Objects.requireNonNullElse(registration.component(), Components.MAIN_DISPLAY_NAME);
+Validation.require(Components.isValidName(component), "component must have " + Components.NAME_RULE + ", but is " + Validation.quote(component));
+ModelManifest.Builder manifest = ModelManifest.newBuilder()
+                .setName(registration.name()).setComponent(Components.toWireName(component))
                 .setDigest(registration.digest())
                 .setSizeBytes(registration.sizeBytes());
         try {

@@ -1,4 +1,5 @@
 package dev.koru.controller.gate;
+import dev.koru.protocol.Components;
 
 import dev.koru.gate.state.Conditions;
 import dev.koru.protocol.wire.ObservedModels;
@@ -49,8 +50,7 @@ public final class PartitionTracker {
                 : agesMillis.stream().flatMap(Optional::stream).max(Long::compare);
     }
 
-    public List<ObservedModels> listObservedModels() {
-        return List.copyOf(observedModels.values());
+    public List<ObservedModels> listObservedModels(String component) { return observedModels.values().stream().map(observed -> component.equals(Components.MAIN) ? observed : observed.getComponentModelsOrDefault(component, ObservedModels.getDefaultInstance())).toList();
     }
 
     /** Returns whether {@link #listObservedModels} has recent data of every partition. */

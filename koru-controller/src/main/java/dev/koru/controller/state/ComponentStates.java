@@ -1,4 +1,6 @@
 package dev.koru.controller.state;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
@@ -39,15 +41,14 @@ public final class ComponentStates {
                 .toList();
     }
 
-    /** Returns the wire name of the component {@code displayName}, or throws {@link ApiException} if there is none. */
-    public static String getComponent(ControllerStateOrBuilder state, String displayName) {
-        String component = Components.toWireName(displayName);
+    /** Selects the component that a user has named, or "main" for null. Throws {@link ApiException} if it does not exist. */
+public static ControllerState selectByName(ControllerState state, @Nullable String displayName) {
+String component = Components.toWireName(Objects.requireNonNullElse(displayName, Components.MAIN));
         if (!listComponents(state).contains(component)) {
             throw ApiException.notFound("component %s does not exist; the components are %s"
-                    .formatted(Validation.quote(displayName), listDisplayNames(state)));
+                    .formatted(Validation.quote(component), listDisplayNames(state)));
         }
-        return component;
-    }
+        return selectComponent(state, component); }
 
     /** Returns {@code state} once for each component, in the order of {@link #listComponents}. */
     public static List<ControllerState> selectEach(ControllerState state) {

@@ -1,4 +1,5 @@
 package dev.koru.controller.state;
+import dev.koru.api.rollout.RolloutApi;
 
 import dev.koru.api.ApiException;
 import dev.koru.controller.migration.ControllerFeature;
@@ -31,7 +32,7 @@ public final class StartValidator {
             BitSet overlap = Cohorts.intersect(Rollouts.getMemberCohorts(active), targets);
             if (!takeOver && !overlap.isEmpty()) {
                 throw ApiException.conflict(
-                        "the targets overlap with active rollout '%s' in %d cohorts, such as %s; to take them from it, set take_over: true"
+                        RolloutApi.OVERLAP_MESSAGE + " '%s' in %d cohorts, such as %s; to wait for it, add --queue; to take them from it, set take_over: true"
                                 .formatted(
                                         active.getName(),
                                         overlap.cardinality(),

@@ -1,4 +1,5 @@
 package dev.koru.controller.state;
+import dev.koru.protocol.Components;
 
 import com.google.protobuf.ByteString;
 import dev.koru.api.cluster.NodeRole;
@@ -36,6 +37,7 @@ import java.util.stream.Stream;
 /** Applies commands directly to a state with three nodes, 8 cohorts, the baseline "v1" and the models "v2" and "v3". */
 final class StateFixture {
     private ControllerState state;
+private boolean computesIds;
 
     StateFixture() {
         this(FeatureLevels.MAX_SUPPORTED);
@@ -62,7 +64,12 @@ final class StateFixture {
         return NodeSpecs.toTopologyNode(new NodeSpec(name, name, 7000, List.of(NodeRole.values())));
     }
 
-    ControllerState getState() {
+    /** By default, a rollout's id is its number, which another one can get after a restore. */
+StateFixture withComputedIds() { computesIds = true; return this; }
+
+private long createRolloutId(String name, String model) { return computesIds ? Rollouts.computeId(state, name, model) : state.getRolloutsCount() + 1L; }
+
+ControllerState getState() {
         return state;
     }
 
@@ -101,9 +108,11 @@ final class StateFixture {
     }
 
     /** The digest of a model is its name in these tests. */
-    void registerModel(String name, boolean baseline) {
+    void registerModel(String name, boolean baseline) { registerModel(name, Components.MAIN, baseline); }
+
+void registerModel(String name, String component, boolean baseline) {
         applyCommand(command -> command.setRegisterModel(RegisterModel.newBuilder()
-                .setManifest(ModelManifest.newBuilder().setName(name).setDigest(name))
+                .setManifest(ModelManifest.newBuilder().setName(name).setDigest(name).setComponent(component))
                 .setBaseline(baseline)));
     }
 
@@ -114,7 +123,7 @@ final class StateFixture {
 
     void startRollout(String name, String model, boolean retry, List<List<Integer>> stages) {
         RolloutRecord.Builder rollout = RolloutRecord.newBuilder()
-                .setId(state.getRolloutsCount() + 1L)
+                .setId(createRolloutId(name, model))
                 .setName(name)
                 .setModel(Models.getModel(state, model).getManifest());
         stages.forEach(cohortIds -> rollout.addAllTargetCohortIds(cohortIds)
@@ -126,7 +135,7 @@ final class StateFixture {
     /** Starts a watched rollout of three stages on cohorts 0 to 5, with cohort 0 as its first canary. */
     void startDrawnRollout(String name, String model, boolean takeOver) {
         RolloutRecord.Builder rollout = RolloutRecord.newBuilder()
-                .setId(state.getRolloutsCount() + 1L)
+                .setId(createRolloutId(name, model))
                 .setName(name)
                 .setModel(Models.getModel(state, model).getManifest())
                 .addAllTargetCohortIds(List.of(0, 1, 2, 3, 4, 5))
@@ -191,7 +200,7 @@ final class StateFixture {
                 .build();
         List<Integer> targets = Cohorts.toList(Cohorts.intersect(
                 Cohorts.matchCohorts(state.getInventory(), RollbackScope.readSelector(stored.getSelector())),
-                Lineages.findCohorts(state.getLineages(), lineage -> lineage.getPromotionsCount() > 0)));
+                Lineages.findCohorts(ComponentStates.selectByModel(state, model).getLineages(), lineage -> lineage.getPromotionsCount() > 0)));
         applyCommand(command -> command.setStartRollout(StartRollout.newBuilder()
                 .setRollout(RolloutRecord.newBuilder()
                         .setId(Rollouts.computeId(state, name, model))

@@ -12,7 +12,7 @@ final class FleetRoutes {
         router.bind(FleetEndpoints.IMPORT_INVENTORY, uploads::importInventory);
         router.bind(FleetEndpoints.PREVIEW_IMPORT, uploads::previewImport);
         router.bind(FleetEndpoints.RETIRE_ROBOTS, call -> fleet.retireRobots(call.context(), call.request()));
-        router.bindList(FleetEndpoints.LIST_COHORTS, call -> fleet.listCohorts());
+        router.bindList(FleetEndpoints.LIST_COHORTS, call -> fleet.listCohorts(call.request()));
         router.bindList(FleetEndpoints.LIST_ROBOTS, call -> fleet.listRobots(call.request()));
     }
 }
