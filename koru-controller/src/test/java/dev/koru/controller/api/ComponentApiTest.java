@@ -1,6 +1,6 @@
 package dev.koru.controller.api;
 import org.junit.jupiter.api.BeforeEach;
-import dev.koru.simulator.fleet.FleetLayout.Cohort;
+import dev.koru.api.fleet.Cohort;
 import dev.koru.api.fleet.ComponentQuery;
 import java.util.List;
 import dev.koru.api.rollout.RolloutStatus;
