@@ -1,29 +1,30 @@
 package dev.koru.gateway;
-import dev.koru.protocol.wire.MonitoredRollout;
-import dev.koru.protocol.wire.MonitoredRollouts;
-import dev.koru.protocol.wire.Hello;
-import dev.koru.protocol.FeatureLevels;
-import org.junit.jupiter.api.BeforeEach;
-import dev.koru.protocol.Components;
-import dev.koru.protocol.wire.ClusterSettings;
-import dev.koru.protocol.wire.Acknowledgement;
-import dev.koru.protocol.wire.DesiredState;
-import org.junit.jupiter.api.Test;
-import dev.koru.protocol.wire.Assignments;
-import dev.koru.protocol.wire.GrantRequest;
-import dev.koru.protocol.RevertOrders;
-import java.util.List;
-import dev.koru.protocol.wire.GatewayMessage;
-import dev.koru.protocol.wire.RevertOrder;
-import dev.koru.protocol.wire.GrantRefusal;
-import dev.koru.protocol.wire.Capability;
-import dev.koru.protocol.wire.ModelManifest;
-import dev.koru.protocol.wire.ViewUpdate;
-import dev.koru.protocol.wire.RobotMessage;
-import dev.koru.security.OrderSignatures;
-import java.util.Map;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.protocol.Components;
+import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.RevertOrders;
+import dev.koru.protocol.wire.Acknowledgement;
+import dev.koru.protocol.wire.Assignments;
+import dev.koru.protocol.wire.Capability;
+import dev.koru.protocol.wire.ClusterSettings;
+import dev.koru.protocol.wire.DesiredState;
+import dev.koru.protocol.wire.GatewayMessage;
+import dev.koru.protocol.wire.GrantRefusal;
+import dev.koru.protocol.wire.GrantRequest;
+import dev.koru.protocol.wire.Hello;
+import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.protocol.wire.MonitoredRollout;
+import dev.koru.protocol.wire.MonitoredRollouts;
+import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.RobotMessage;
+import dev.koru.protocol.wire.ViewUpdate;
+import dev.koru.security.OrderSignatures;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** The robot "canary" has a candidate in "main" and in "grasping". */
 class GatewayComponentTest {
@@ -35,16 +36,27 @@ class GatewayComponentTest {
 
     @BeforeEach
     void publishComponent() {
-        DesiredState control = DesiredState.newBuilder().setKnownGood(ModelManifest.newBuilder().setDigest("b".repeat(64))).build();
+        DesiredState control = DesiredState.newBuilder()
+                .setKnownGood(ModelManifest.newBuilder().setDigest("b".repeat(64)))
+                .build();
         fixture.publishUpdate(ViewUpdate.newBuilder()
                 .setSettings(ClusterSettings.newBuilder().setFeatureLevel(FeatureLevels.SEVENTH))
-                .setRollouts(MonitoredRollouts.newBuilder().addRollouts(MonitoredRollout.newBuilder().setRolloutId(ROLLOUT_ID).setComponent(GRASPING).setDigest(DIGEST)))
+                .setRollouts(MonitoredRollouts.newBuilder()
+                        .addRollouts(MonitoredRollout.newBuilder()
+                                .setRolloutId(ROLLOUT_ID)
+                                .setComponent(GRASPING)
+                                .setDigest(DIGEST)))
                 .setAssignments(GatewayFixture.createAssignments(true).toBuilder()
-                        .putComponentAssignments(GRASPING, Assignments.newBuilder()
-                                .addStates(control.toBuilder().setCandidate(ModelManifest.newBuilder().setDigest(DIGEST)).setRolloutId(ROLLOUT_ID))
-                                .addStates(control)
-                                .addAllCohortStateIndexes(List.of(0, 1))
-                                .build())));
+                        .putComponentAssignments(
+                                GRASPING,
+                                Assignments.newBuilder()
+                                        .addStates(control.toBuilder()
+                                                .setCandidate(ModelManifest.newBuilder()
+                                                        .setDigest(DIGEST))
+                                                .setRolloutId(ROLLOUT_ID))
+                                        .addStates(control)
+                                        .addAllCohortStateIndexes(List.of(0, 1))
+                                        .build())));
         fixture.runForMillis(50);
     }
 
@@ -58,9 +70,12 @@ class GatewayComponentTest {
         fixture.runForMillis(2500);
 
         assertThat(robot.getLastUpdate().getCapabilitiesList()).contains(Capability.CAPABILITY_COMPONENTS);
-        assertThat(robot.getMessages(GatewayMessage::hasGrant, message -> message.getGrant().getComponent())).containsExactlyInAnyOrder(Components.MAIN, GRASPING);
+        assertThat(robot.getMessages(
+                        GatewayMessage::hasGrant, message -> message.getGrant().getComponent()))
+                .containsExactlyInAnyOrder(Components.MAIN, GRASPING);
         assertThat(getLastAcknowledgement(robot).getLeaseRolloutId()).isEqualTo(GatewayFixture.ROLLOUT_ID);
-        assertThat(getLastAcknowledgement(robot).getComponentLeaseRolloutIdsMap()).isEqualTo(Map.of(GRASPING, ROLLOUT_ID));
+        assertThat(getLastAcknowledgement(robot).getComponentLeaseRolloutIdsMap())
+                .isEqualTo(Map.of(GRASPING, ROLLOUT_ID));
     }
 
     @Test
@@ -72,7 +87,8 @@ class GatewayComponentTest {
         requestGrant(robot, "unknown", DIGEST);
         fixture.runForMillis(100);
 
-        assertThat(robot.getRefusalReasons()).containsExactly(GrantRefusal.Reason.REASON_NOT_DESIRED, GrantRefusal.Reason.REASON_NOT_DESIRED);
+        assertThat(robot.getRefusalReasons())
+                .containsExactly(GrantRefusal.Reason.REASON_NOT_DESIRED, GrantRefusal.Reason.REASON_NOT_DESIRED);
     }
 
     @Test
@@ -88,7 +104,8 @@ class GatewayComponentTest {
 
         assertThat(robot.getRefusalReasons()).containsExactly(GrantRefusal.Reason.REASON_NOT_DESIRED);
         assertThat(getLastAcknowledgement(robot).getLeaseRolloutId()).isEqualTo(GatewayFixture.ROLLOUT_ID);
-        assertThat(getLastAcknowledgement(robot).getComponentLeaseRolloutIdsMap()).isEmpty();
+        assertThat(getLastAcknowledgement(robot).getComponentLeaseRolloutIdsMap())
+                .isEmpty();
     }
 
     @Test
@@ -125,12 +142,17 @@ class GatewayComponentTest {
     }
 
     private static RevertOrder createOrder(String component) {
-        return OrderSignatures.signAsOperator(RevertOrders.createSuspension("cluster", component, DIGEST, ROLLOUT_ID, "collisions", 1), GatewayFixture.AUTHORITY.operator());
+        return OrderSignatures.signAsOperator(
+                RevertOrders.createSuspension("cluster", component, DIGEST, ROLLOUT_ID, "collisions", 1),
+                GatewayFixture.AUTHORITY.operator());
     }
 
     private static void requestGrant(GatewayFixture.Robot robot, String component, String digest) {
         robot.connection.send(RobotMessage.newBuilder()
-                .setGrantRequest(GrantRequest.newBuilder().setNonce(1 + component.length()).setComponent(component).setDigest(digest))
+                .setGrantRequest(GrantRequest.newBuilder()
+                        .setNonce(1 + component.length())
+                        .setComponent(component)
+                        .setDigest(digest))
                 .build());
     }
 

@@ -1,9 +1,9 @@
 package dev.koru.api.client;
-import dev.koru.api.fleet.ComponentQuery;
 
 import dev.koru.api.csv.InventoryCsv;
 import dev.koru.api.endpoint.FleetEndpoints;
 import dev.koru.api.fleet.Cohort;
+import dev.koru.api.fleet.ComponentQuery;
 import dev.koru.api.fleet.FleetSummary;
 import dev.koru.api.fleet.ImportOptions;
 import dev.koru.api.fleet.InventoryImport;

@@ -1,5 +1,4 @@
 package dev.koru.api.endpoint;
-import dev.koru.api.fleet.ComponentQuery;
 
 import static dev.koru.api.access.Role.OPERATOR;
 import static dev.koru.api.access.Role.VIEWER;
@@ -8,6 +7,7 @@ import static dev.koru.api.endpoint.Endpoint.Kind.READ;
 import static dev.koru.api.endpoint.Endpoint.Kind.SLOW_READ;
 
 import dev.koru.api.fleet.Cohort;
+import dev.koru.api.fleet.ComponentQuery;
 import dev.koru.api.fleet.FleetSummary;
 import dev.koru.api.fleet.ImportOptions;
 import dev.koru.api.fleet.ImportPreview;

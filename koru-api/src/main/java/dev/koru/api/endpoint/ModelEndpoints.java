@@ -1,5 +1,4 @@
 package dev.koru.api.endpoint;
-import dev.koru.api.model.ComponentInfo;
 
 import static dev.koru.api.access.Role.OPERATOR;
 import static dev.koru.api.access.Role.VIEWER;
@@ -11,6 +10,7 @@ import dev.koru.api.ActionRequest;
 import dev.koru.api.PageQuery;
 import dev.koru.api.fleet.ModelChange;
 import dev.koru.api.model.BaselineRequest;
+import dev.koru.api.model.ComponentInfo;
 import dev.koru.api.model.FileRange;
 import dev.koru.api.model.LabelRequest;
 import dev.koru.api.model.ModelDownloads;
@@ -102,9 +102,21 @@ public final class ModelEndpoints {
             ModelDownloads.class,
             "Show how far the robots are with the download of a model");
 
-    public static final Endpoint<NoParameters, ItemList<ComponentInfo>> LIST_COMPONENTS = Endpoint.ofList(READ, "/components", VIEWER, NoParameters.class, ComponentInfo.class, "List the robots' independently released models");
+    public static final Endpoint<NoParameters, ItemList<ComponentInfo>> LIST_COMPONENTS = Endpoint.ofList(
+            READ,
+            "/components",
+            VIEWER,
+            NoParameters.class,
+            ComponentInfo.class,
+            "List the robots' independently released models");
 
-public static final Endpoint<NoParameters, ItemList<ModelInfo>> LIST_FILE_MODELS = Endpoint.ofList(Endpoint.Kind.SLOW_READ, "/files/{name}/models", VIEWER, NoParameters.class, ModelInfo.class, "List the models that have the file with this digest");
+    public static final Endpoint<NoParameters, ItemList<ModelInfo>> LIST_FILE_MODELS = Endpoint.ofList(
+            Endpoint.Kind.SLOW_READ,
+            "/files/{name}/models",
+            VIEWER,
+            NoParameters.class,
+            ModelInfo.class,
+            "List the models that have the file with this digest");
 
-private ModelEndpoints() {}
+    private ModelEndpoints() {}
 }

@@ -19,7 +19,9 @@ public interface FleetApi {
     /** Lists all cohorts in order of id. */
     CompletableFuture<List<Cohort>> listCohorts(ComponentQuery query);
 
-default CompletableFuture<List<Cohort>> listCohorts() { return listCohorts(ComponentQuery.MAIN); }
+    default CompletableFuture<List<Cohort>> listCohorts() {
+        return listCohorts(ComponentQuery.MAIN);
+    }
 
     /** Lists the matching robots in order of id. */
     CompletableFuture<List<Robot>> listRobots(RobotQuery query);

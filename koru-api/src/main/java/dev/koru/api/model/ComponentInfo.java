@@ -1,4 +1,5 @@
 package dev.koru.api.model;
+
 import java.util.List;
 
 /**

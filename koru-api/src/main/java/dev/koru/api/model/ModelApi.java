@@ -32,9 +32,9 @@ public interface ModelApi {
     /** Revokes a model, given by name or digest, and returns every cohort that runs it to its previous model. */
     CompletableFuture<ModelInfo> recallModel(MutationContext context, String model, RecallRequest request);
 
-/** Lists "main", and then the others by name. */
-CompletableFuture<List<ComponentInfo>> listComponents();
+    /** Lists "main", and then the others by name. */
+    CompletableFuture<List<ComponentInfo>> listComponents();
 
-/** Lists the models that have a file with {@code fileDigest}, oldest first. A deleted release with a listing file has none. */
-CompletableFuture<List<ModelInfo>> listModelsWithFile(String fileDigest);
+    /** Lists the models that have a file with {@code fileDigest}, oldest first. A deleted release with a listing file has none. */
+    CompletableFuture<List<ModelInfo>> listModelsWithFile(String fileDigest);
 }

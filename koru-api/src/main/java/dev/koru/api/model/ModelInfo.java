@@ -1,12 +1,11 @@
 package dev.koru.api.model;
-import dev.koru.api.fleet.ComponentQuery;
+
 import com.fasterxml.jackson.annotation.JsonSetter;
-
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.Nulls;
-
+import dev.koru.api.fleet.ComponentQuery;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +31,8 @@ public record ModelInfo(
         boolean deleted,
         List<String> labels,
         int fileCount,
-        List<ModelFile> files, @JsonSetter(nulls = Nulls.SET) String component) {
+        List<ModelFile> files,
+        @JsonSetter(nulls = Nulls.SET) String component) {
     /**
      * One file of a release.
      *
@@ -42,9 +42,11 @@ public record ModelInfo(
     public record ModelFile(String path, @Nullable String hardwareRevision, String digest, long sizeBytes) {}
 
     /** A release that predates components omits {@code component}. */
-public ModelInfo { component = Objects.requireNonNullElse(component, ComponentQuery.MAIN_NAME); }
+    public ModelInfo {
+        component = Objects.requireNonNullElse(component, ComponentQuery.MAIN_NAME);
+    }
 
-/** Describes a stored model of one file without labels. */
+    /** Describes a stored model of one file without labels. */
     public ModelInfo(
             String name,
             String digest,
@@ -53,6 +55,18 @@ public ModelInfo { component = Objects.requireNonNullElse(component, ComponentQu
             String registeredBy,
             boolean baseline,
             boolean recalled) {
-        this(name, digest, sizeBytes, registeredAt, registeredBy, baseline, recalled, false, List.of(), 1, List.of(), ComponentQuery.MAIN_NAME);
+        this(
+                name,
+                digest,
+                sizeBytes,
+                registeredAt,
+                registeredBy,
+                baseline,
+                recalled,
+                false,
+                List.of(),
+                1,
+                List.of(),
+                ComponentQuery.MAIN_NAME);
     }
 }

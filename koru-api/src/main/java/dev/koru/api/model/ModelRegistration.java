@@ -1,9 +1,8 @@
 package dev.koru.api.model;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
-
-import org.jspecify.annotations.Nullable;
-
 import dev.koru.api.Validation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The description of a model to register.
@@ -23,7 +22,8 @@ public record ModelRegistration(
         String signature,
         boolean baseline,
         boolean confirm,
-        int listingBytes, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String component) {
+        int listingBytes,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String component) {
     public static final long MAX_SIZE_BYTES = 64L << 30;
     public static final int MAX_LISTING_BYTES = 4 << 20;
 
@@ -36,16 +36,23 @@ public record ModelRegistration(
     }
 
     /** Describes a model of the component "main". */
-public ModelRegistration(String name, String digest, long sizeBytes, String signature, boolean baseline, boolean confirm, int listingBytes) {
-this(name, digest, sizeBytes, signature, baseline, confirm, listingBytes, null);
-}
+    public ModelRegistration(
+            String name,
+            String digest,
+            long sizeBytes,
+            String signature,
+            boolean baseline,
+            boolean confirm,
+            int listingBytes) {
+        this(name, digest, sizeBytes, signature, baseline, confirm, listingBytes, null);
+    }
 
-/** Describes a model of one file. */
+    /** Describes a model of one file. */
     public ModelRegistration(String name, String digest, long sizeBytes, String signature, boolean baseline) {
         this(name, digest, sizeBytes, signature, baseline, false, 0);
     }
 
-public ModelRegistration withComponent(@Nullable String newComponent) {
-return new ModelRegistration(name, digest, sizeBytes, signature, baseline, confirm, listingBytes, newComponent);
-}
+    public ModelRegistration withComponent(@Nullable String newComponent) {
+        return new ModelRegistration(name, digest, sizeBytes, signature, baseline, confirm, listingBytes, newComponent);
+    }
 }

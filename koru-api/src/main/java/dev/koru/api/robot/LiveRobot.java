@@ -1,7 +1,7 @@
 package dev.koru.api.robot;
-import java.util.List;
 
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,15 +30,21 @@ public record LiveRobot(
         @Nullable String cause,
         @Nullable Long lastContactAgeMillis,
         @Nullable String agentVersion,
-        @Nullable Instant certificateExpiresAt, List<OtherComponent> components) {
-/**
- * The fields of a robot that differ between its components.
- *
- * @param name name of the component
- * @param model name of the model that the robot last reported
- * @param desiredModel name of the model that its cohort should run
- * @param condition what the agent last reported
- * @param cause why the robot makes no progress
- */
-public record OtherComponent(String name, @Nullable String model, @Nullable String desiredModel, @Nullable String condition, @Nullable String cause) {}
+        @Nullable Instant certificateExpiresAt,
+        List<OtherComponent> components) {
+    /**
+     * The fields of a robot that differ between its components.
+     *
+     * @param name name of the component
+     * @param model name of the model that the robot last reported
+     * @param desiredModel name of the model that its cohort should run
+     * @param condition what the agent last reported
+     * @param cause why the robot makes no progress
+     */
+    public record OtherComponent(
+            String name,
+            @Nullable String model,
+            @Nullable String desiredModel,
+            @Nullable String condition,
+            @Nullable String cause) {}
 }

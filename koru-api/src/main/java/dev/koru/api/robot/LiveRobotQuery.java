@@ -17,7 +17,8 @@ public record LiveRobotQuery(
         @Nullable Integer cohortId,
         @Nullable LiveState state,
         @Nullable String cursor,
-        int limit, @Nullable String component) {
+        int limit,
+        @Nullable String component) {
     public static final int DEFAULT_LIMIT = 200;
     public static final int MAX_LIMIT = 10_000;
 
@@ -27,7 +28,15 @@ public record LiveRobotQuery(
         limit = limit == 0 ? DEFAULT_LIMIT : limit;
     }
 
-/** Refers to the component "main". */
-public LiveRobotQuery(@Nullable String site, @Nullable String hardwareRevision, @Nullable String task, @Nullable Integer cohortId, @Nullable LiveState state, @Nullable String cursor, int limit) {
-this(site, hardwareRevision, task, cohortId, state, cursor, limit, null); }
+    /** Refers to the component "main". */
+    public LiveRobotQuery(
+            @Nullable String site,
+            @Nullable String hardwareRevision,
+            @Nullable String task,
+            @Nullable Integer cohortId,
+            @Nullable LiveState state,
+            @Nullable String cursor,
+            int limit) {
+        this(site, hardwareRevision, task, cohortId, state, cursor, limit, null);
+    }
 }

@@ -11,9 +11,8 @@ import java.util.concurrent.CompletableFuture;
  * <p>The parameter {@code rollout} is a rollout's name or id.
  */
 public interface RolloutApi {
-/** Begins the message of the conflict with which a start waits for the end of another rollout of its component. */
-String OVERLAP_MESSAGE = "the targets overlap with active rollout";
-
+    /** Begins the message of the conflict with which a start waits for the end of another rollout of its component. */
+    String OVERLAP_MESSAGE = "the targets overlap with active rollout";
 
     /** Computes what {@link #startRollout} would do, and changes nothing. */
     CompletableFuture<RolloutPlan> planRollout(RolloutSpec spec);

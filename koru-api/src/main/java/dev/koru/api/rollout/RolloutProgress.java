@@ -31,7 +31,8 @@ public record RolloutProgress(
         int remainingCount,
         int outOfServiceCount,
         int revokedCount,
-        boolean revertConfirmed, int unsupportedCount) {
+        boolean revertConfirmed,
+        int unsupportedCount) {
     public static final int MAX_LISTED_ROBOTS = 1000;
 
     /** What is known of the robots of a rollout's rollbacks. The CLI, the gauges and {@code revertConfirmed} derive from it. */

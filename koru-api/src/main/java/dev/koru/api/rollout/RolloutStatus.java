@@ -1,13 +1,12 @@
 package dev.koru.api.rollout;
-import dev.koru.api.fleet.ComponentQuery;
+
 import com.fasterxml.jackson.annotation.JsonSetter;
-
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.Nulls;
-
 import dev.koru.api.Stamp;
+import dev.koru.api.fleet.ComponentQuery;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,11 +63,14 @@ public record RolloutStatus(
         @Nullable Instant watchedUntil,
         List<String> omittedCohorts,
         @Nullable Integer assignedCohortCount,
-        @Nullable Integer assignedRobotCount, @JsonSetter(nulls = Nulls.SET) String component) {
+        @Nullable Integer assignedRobotCount,
+        @JsonSetter(nulls = Nulls.SET) String component) {
     /** A release that predates components omits {@code component}. */
-public RolloutStatus { component = Objects.requireNonNullElse(component, ComponentQuery.MAIN_NAME); }
+    public RolloutStatus {
+        component = Objects.requireNonNullElse(component, ComponentQuery.MAIN_NAME);
+    }
 
-public RolloutStatus withOmittedCohorts(List<String> cohortNames) {
+    public RolloutStatus withOmittedCohorts(List<String> cohortNames) {
         return new RolloutStatus(
                 id,
                 name,
@@ -96,6 +98,7 @@ public RolloutStatus withOmittedCohorts(List<String> cohortNames) {
                 watchedUntil,
                 cohortNames,
                 assignedCohortCount,
-                assignedRobotCount, component);
+                assignedRobotCount,
+                component);
     }
 }

@@ -99,6 +99,8 @@ class RevisionRetriesTest {
                 false,
                 null,
                 List.of(),
-                2, 20, "main");
+                2,
+                20,
+                "main");
     }
 }

@@ -26,7 +26,19 @@ class RevertStateTest {
             RevertState expectedState,
             int expectedPendingCount) {
         RolloutProgress progress = new RolloutProgress(
-                10, 0, 0, 0, unrevertedCount, expiredLeaseCount, List.of(), 0, remainingCount, 0, revokedCount, true, 0);
+                10,
+                0,
+                0,
+                0,
+                unrevertedCount,
+                expiredLeaseCount,
+                List.of(),
+                0,
+                remainingCount,
+                0,
+                revokedCount,
+                true,
+                0);
 
         assertThat(progress.computeRevertState()).isEqualTo(expectedState);
         assertThat(progress.revertConfirmed()).isEqualTo(expectedState == RevertState.CONFIRMED);

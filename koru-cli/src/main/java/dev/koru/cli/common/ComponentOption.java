@@ -1,13 +1,17 @@
 package dev.koru.cli.common;
-import picocli.CommandLine.Option;
-import org.jspecify.annotations.Nullable;
+
 import dev.koru.protocol.Components;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 
 /** The {@code --component} mixin. */
 public final class ComponentOption {
-    @Option(names = "--component", paramLabel = "NAME", description = "One of the robots' independently released models (default: main).")
+    @Option(
+            names = "--component",
+            paramLabel = "NAME",
+            description = "One of the robots' independently released models (default: main).")
     String name = Components.MAIN_DISPLAY_NAME;
 
     /** Returns null for "main", so that a controller which predates components accepts the request. */

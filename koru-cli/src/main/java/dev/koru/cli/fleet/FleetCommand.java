@@ -1,6 +1,4 @@
 package dev.koru.cli.fleet;
-import dev.koru.api.fleet.ComponentQuery;
-import dev.koru.cli.common.ComponentOption;
 
 import dev.koru.api.Validation;
 import dev.koru.api.access.RobotRevocation;
@@ -11,11 +9,13 @@ import dev.koru.api.endpoint.FleetEndpoints;
 import dev.koru.api.endpoint.NoParameters;
 import dev.koru.api.endpoint.ReportEndpoints;
 import dev.koru.api.fleet.Cohort;
+import dev.koru.api.fleet.ComponentQuery;
 import dev.koru.api.fleet.FleetSummary;
 import dev.koru.api.fleet.Robot;
 import dev.koru.api.fleet.RobotQuery;
 import dev.koru.api.fleet.RobotRetirement;
 import dev.koru.cli.common.ApiCommand;
+import dev.koru.cli.common.ComponentOption;
 import dev.koru.cli.common.ExitCodes;
 import dev.koru.cli.common.FleetNames;
 import dev.koru.cli.common.OutputOptions;
@@ -113,8 +113,10 @@ public final class FleetCommand {
     }
 
     @Command(name = "cohorts", description = "List the cohorts and their models.")
-    static final class ListCohorts extends ApiCommand { @Mixin
-ComponentOption component;
+    static final class ListCohorts extends ApiCommand {
+        @Mixin
+        ComponentOption component;
+
         @Override
         protected void execute(KoruClient client) {
             FleetNames names = new FleetNames(client);
@@ -128,7 +130,9 @@ ComponentOption component;
                     .addColumn("KNOWN-GOOD", cohort -> names.formatModel(cohort.knownGoodModel()))
                     .addColumn("ROLLOUT", Cohort::rollout)
                     .addColumn("LABELS", cohort -> String.join(" ", cohort.labels()));
-            output.printResult(client.call(FleetEndpoints.LIST_COHORTS, new ComponentQuery(component.getName())), table::formatItems);
+            output.printResult(
+                    client.call(FleetEndpoints.LIST_COHORTS, new ComponentQuery(component.getName())),
+                    table::formatItems);
         }
     }
 

@@ -1,18 +1,16 @@
 package dev.koru.cli.model;
-import java.util.stream.Collectors;
-import dev.koru.api.model.ComponentInfo;
-import dev.koru.cli.common.ComponentOption;
 
 import dev.koru.api.ActionRequest;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.ModelEndpoints;
 import dev.koru.api.fleet.Selector;
 import dev.koru.api.model.BaselineRequest;
+import dev.koru.api.model.ComponentInfo;
 import dev.koru.api.model.LabelRequest;
 import dev.koru.api.model.ModelInfo;
 import dev.koru.api.model.PendingUpload;
-import dev.koru.api.model.RecallRequest;
 import dev.koru.cli.common.ApiCommand;
+import dev.koru.cli.common.ComponentOption;
 import dev.koru.cli.common.DownloadText;
 import dev.koru.cli.common.PageOptions;
 import dev.koru.cli.common.PreviewOptions;
@@ -21,9 +19,9 @@ import dev.koru.cli.common.SelectorOptions;
 import dev.koru.cli.common.TextFormats;
 import dev.koru.cli.common.TextTable;
 import java.util.List;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code koru model} command group. */
@@ -33,7 +31,8 @@ import picocli.CommandLine.Parameters;
         subcommands = {
             RegisterCommand.class,
             ModelCommand.ListModels.class,
-            ModelCommand.ListComponents.class, ModelCommand.Baseline.class,
+            ModelCommand.ListComponents.class,
+            ModelCommand.Baseline.class,
             PrefetchCommand.class,
             ModelCommand.Downloads.class,
             ModelCommand.Label.class,
@@ -59,7 +58,10 @@ public final class ModelCommand {
                     .addColumn("RECALLED", ModelInfo::recalled)
                     .addColumn("DELETED", ModelInfo::deleted)
                     .addColumn("LABELS", model -> String.join(" ", model.labels()));
-            output.printResult(client.call(ModelEndpoints.LIST_MODELS, page.toQuery()), list -> ComponentOption.addColumn(table, list.items(), ModelInfo::component).formatItems(list));
+            output.printResult(
+                    client.call(ModelEndpoints.LIST_MODELS, page.toQuery()),
+                    list -> ComponentOption.addColumn(table, list.items(), ModelInfo::component)
+                            .formatItems(list));
         }
     }
 
@@ -171,14 +173,19 @@ public final class ModelCommand {
     }
 
     @Command(name = "components", description = "List the robots' independently released models.")
-static final class ListComponents extends ApiCommand {
- @Override
- protected void execute(KoruClient client) {
-  TextTable<ComponentInfo> table = new TextTable<ComponentInfo>().addColumn("COMPONENT", ComponentInfo::name)
-   .addColumn("KNOWN-GOOD", component -> component.knownGoodModels().stream().map(model -> model.name() + ": " + model.robotCount()).collect(Collectors.joining(", ")))
-   .addColumn("ACTIVE", component -> String.join(" ", component.activeRollouts()))
-   .addColumn("WATCHED", component -> String.join(" ", component.watchedRollouts()));
-  output.printResult(client.call(ModelEndpoints.LIST_COMPONENTS), table::formatItems);
- }
-}
+    static final class ListComponents extends ApiCommand {
+        @Override
+        protected void execute(KoruClient client) {
+            TextTable<ComponentInfo> table = new TextTable<ComponentInfo>()
+                    .addColumn("COMPONENT", ComponentInfo::name)
+                    .addColumn(
+                            "KNOWN-GOOD",
+                            component -> component.knownGoodModels().stream()
+                                    .map(model -> model.name() + ": " + model.robotCount())
+                                    .collect(Collectors.joining(", ")))
+                    .addColumn("ACTIVE", component -> String.join(" ", component.activeRollouts()))
+                    .addColumn("WATCHED", component -> String.join(" ", component.watchedRollouts()));
+            output.printResult(client.call(ModelEndpoints.LIST_COMPONENTS), table::formatItems);
+        }
+    }
 }

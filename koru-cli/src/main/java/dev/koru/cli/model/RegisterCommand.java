@@ -1,6 +1,4 @@
 package dev.koru.cli.model;
-import picocli.CommandLine.Mixin;
-import dev.koru.cli.common.ComponentOption;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
@@ -10,6 +8,7 @@ import dev.koru.api.model.LabelRequest;
 import dev.koru.api.model.ModelInfo;
 import dev.koru.api.model.ModelRegistration;
 import dev.koru.cli.common.ApiCommand;
+import dev.koru.cli.common.ComponentOption;
 import dev.koru.security.Credentials;
 import dev.koru.security.Pem;
 import dev.koru.security.Signatures;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -61,9 +61,9 @@ final class RegisterCommand extends ApiCommand {
     String name;
 
     @Mixin
-ComponentOption component;
+    ComponentOption component;
 
-@Option(names = "--known-good", description = "Make it the known-good model of every cohort that has none.")
+    @Option(names = "--known-good", description = "Make it the known-good model of every cohort that has none.")
     boolean knownGood;
 
     @Option(names = "--confirm", description = "With --known-good, proceed even if robots report another model.")
@@ -97,7 +97,8 @@ ComponentOption component;
                 signature,
                 knownGood,
                 confirm,
-                content.getListing().length, component.getName());
+                content.getListing().length,
+                component.getName());
         ModelInfo registered = new ModelUploader(client, registration, content, output).registerModel();
         if (content.needsListingFile()) {
             output.printProgress("The release has an empty file or a listing above 8 KiB, so agents of feature level 6"
@@ -111,7 +112,11 @@ ComponentOption component;
                 throw e.withEarlierEffect("model " + name + " is registered; 'koru model label' sets its labels");
             }
         }
-        output.printResult(registered, model -> "Registered model " + model.name() + (component.getName() == null ? "" : " of component " + model.component()) + " with digest " + model.digest());
+        output.printResult(
+                registered,
+                model -> "Registered model " + model.name()
+                        + (component.getName() == null ? "" : " of component " + model.component()) + " with digest "
+                        + model.digest());
     }
 
     private List<ModelContent.Source> listSources() {

@@ -1,6 +1,4 @@
 package dev.koru.cli.robot;
-import picocli.CommandLine.Mixin;
-import dev.koru.cli.common.ComponentOption;
 
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.ItemList;
@@ -17,6 +15,7 @@ import dev.koru.api.robot.WorstRobot;
 import dev.koru.api.robot.WorstRobotQuery;
 import dev.koru.api.rollout.Evidence;
 import dev.koru.cli.common.ApiCommand;
+import dev.koru.cli.common.ComponentOption;
 import dev.koru.cli.common.TextFormats;
 import dev.koru.cli.common.TextTable;
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -51,23 +51,27 @@ public final class RobotCommand {
                 .addColumn("AGENT", LiveRobot::agentVersion)
                 .addColumn("CERTIFICATE EXPIRES", LiveRobot::certificateExpiresAt)
                 .addColumn("CONDITION", LiveRobot::condition)
-                .addColumn("CAUSE", LiveRobot::cause)
-                ;
-if (robots.stream().anyMatch(robot -> !robot.components().isEmpty())) {
- table.addColumn("OTHER COMPONENTS", robot -> robot.components().stream().map(RobotCommand::formatComponent).collect(Collectors.joining(", ")));
-}
-return table.format(robots);
-}
+                .addColumn("CAUSE", LiveRobot::cause);
+        if (robots.stream().anyMatch(robot -> !robot.components().isEmpty())) {
+            table.addColumn(
+                    "OTHER COMPONENTS",
+                    robot -> robot.components().stream()
+                            .map(RobotCommand::formatComponent)
+                            .collect(Collectors.joining(", ")));
+        }
+        return table.format(robots);
+    }
 
-private static String formatComponent(LiveRobot.OtherComponent component) {
- String problem = component.cause() == null ? component.condition() : component.cause();
- return component.name() + ": " + TextFormats.formatValue(component.model()) + (problem == null || problem.equals("normal") ? "" : " (" + problem + ")");
-}
+    private static String formatComponent(LiveRobot.OtherComponent component) {
+        String problem = component.cause() == null ? component.condition() : component.cause();
+        return component.name() + ": " + TextFormats.formatValue(component.model())
+                + (problem == null || problem.equals("normal") ? "" : " (" + problem + ")");
+    }
 
     @Command(name = "summary", description = "Count each site's robots by state and model.")
-    static final class Summary extends ApiCommand { @Mixin
-ComponentOption component;
-
+    static final class Summary extends ApiCommand {
+        @Mixin
+        ComponentOption component;
 
         @Option(names = "--site", paramLabel = "SITE", description = "Count each cohort of this site instead.")
         @Nullable
@@ -90,14 +94,15 @@ ComponentOption component;
                                     .map(count -> count.model() + ": " + count.robotCount())
                                     .collect(Collectors.joining(", ")));
             output.printResult(
-                    client.call(RobotEndpoints.COUNT_ROBOTS, new RobotCountsQuery(site, component.getName())), table::formatItems);
+                    client.call(RobotEndpoints.COUNT_ROBOTS, new RobotCountsQuery(site, component.getName())),
+                    table::formatItems);
         }
     }
 
     @Command(name = "list", description = "List robots with their last reported state.")
-    static final class ListRobots extends ApiCommand { @Mixin
-ComponentOption component;
-
+    static final class ListRobots extends ApiCommand {
+        @Mixin
+        ComponentOption component;
 
         @Option(names = "--site", paramLabel = "SITE", description = "Only this site.")
         @Nullable
@@ -123,7 +128,14 @@ ComponentOption component;
                 LiveRobotPage page = client.call(
                         RobotEndpoints.LIST_LIVE_ROBOTS,
                         new LiveRobotQuery(
-                                site, hardwareRevision, task, null, state, cursor, LiveRobotQuery.MAX_LIMIT, component.getName()));
+                                site,
+                                hardwareRevision,
+                                task,
+                                null,
+                                state,
+                                cursor,
+                                LiveRobotQuery.MAX_LIMIT,
+                                component.getName()));
                 robots.addAll(page.robots());
                 cursor = page.nextCursor();
             } while (cursor != null);
@@ -132,9 +144,9 @@ ComponentOption component;
     }
 
     @Command(name = "timeline", description = "Show which models a robot ran, and who decided so.")
-    static final class Timeline extends ApiCommand { @Mixin
-ComponentOption component;
-
+    static final class Timeline extends ApiCommand {
+        @Mixin
+        ComponentOption component;
 
         @Parameters(paramLabel = "ROBOT", description = "Id of the robot.")
         String robotId;

@@ -1,10 +1,10 @@
 package dev.koru.cli.rollout;
-import dev.koru.cli.common.ComponentOption;
 
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.RolloutEndpoints;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.cli.common.ApiCommand;
+import dev.koru.cli.common.ComponentOption;
 import dev.koru.cli.common.PageOptions;
 import dev.koru.cli.common.TextTable;
 import picocli.CommandLine.Command;
@@ -24,6 +24,9 @@ final class ListCommand extends ApiCommand {
                 .addColumn("STARTED", RolloutStatus::startedAt)
                 .addColumn("STAGE", RolloutText::formatStage)
                 .addColumn("STATE", RolloutText::formatState);
-        output.printResult(client.call(RolloutEndpoints.LIST_ROLLOUTS, page.toQuery()), list -> ComponentOption.addColumn(table, list.items(), RolloutStatus::component).formatItems(list));
+        output.printResult(
+                client.call(RolloutEndpoints.LIST_ROLLOUTS, page.toQuery()),
+                list -> ComponentOption.addColumn(table, list.items(), RolloutStatus::component)
+                        .formatItems(list));
     }
 }

@@ -1,5 +1,4 @@
 package dev.koru.cli.rollout;
-import dev.koru.protocol.Components;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -12,6 +11,7 @@ import dev.koru.api.rollout.StageSpec;
 import dev.koru.cli.common.FleetNames;
 import dev.koru.cli.common.ProgressBar;
 import dev.koru.cli.common.TextFormats;
+import dev.koru.protocol.Components;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +27,13 @@ final class RolloutText {
     static String formatStatus(RolloutStatus status) {
         StringBuilder text = new StringBuilder();
         appendField(text, "Rollout", status.name() + " (id " + status.id() + ", revision " + status.revision() + ")");
-        appendField(text, "Model", status.modelName() + " (" + TextFormats.formatDigest(status.modelDigest()) + ")" + (status.component().equals(Components.MAIN_DISPLAY_NAME) ? "" : " of component " + status.component()));
+        appendField(
+                text,
+                "Model",
+                status.modelName() + " (" + TextFormats.formatDigest(status.modelDigest()) + ")"
+                        + (status.component().equals(Components.MAIN_DISPLAY_NAME)
+                                ? ""
+                                : " of component " + status.component()));
         appendField(text, "State", formatState(status));
         appendField(text, "Stage", formatStage(status) + ", since " + TextFormats.formatValue(status.stageStartedAt()));
         appendField(
@@ -94,7 +100,8 @@ final class RolloutText {
                                 "still on " + model + ". If another decision assigns it, run 'koru model recall "
                                         + model + "'. Import retired robots again, or revoke them"),
                         Map.entry(progress.outOfServiceCount(), "out of service, with no model to run"),
-                        Map.entry(progress.unsupportedCount(), "left out, with an agent that predates components"), Map.entry(progress.revokedCount(), "revoked before confirming the rollback"),
+                        Map.entry(progress.unsupportedCount(), "left out, with an agent that predates components"),
+                        Map.entry(progress.revokedCount(), "revoked before confirming the rollback"),
                         Map.entry(promoted ? progress.missingCandidateCount() : 0, "not switched to " + model + " yet"))
                 .filter(warning -> warning.getKey() > 0)
                 .map(warning -> TextFormats.formatCount(warning.getKey(), "robot") + " " + warning.getValue())
@@ -143,7 +150,8 @@ final class RolloutText {
                                 ? ""
                                 : " (" + progress.expiredLeaseCount() + " offline without a lease)")
                         + formatOptionalCount(progress.missingCandidateCount(), "without it yet")
-                        + formatOptionalCount(progress.unsupportedCount(), "left out with an older agent") + formatOptionalCount(progress.remainingCount(), "keeping it")
+                        + formatOptionalCount(progress.unsupportedCount(), "left out with an older agent")
+                        + formatOptionalCount(progress.remainingCount(), "keeping it")
                         + formatOptionalCount(progress.outOfServiceCount(), "out of service") + ", "
                         + progress.unreachableCount() + " unreachable";
     }

@@ -1,10 +1,10 @@
 package dev.koru.cli.rollout;
-import dev.koru.api.rollout.RolloutApi;
-import dev.koru.api.ErrorCode;
 
 import dev.koru.api.ApiException;
+import dev.koru.api.ErrorCode;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.ClusterEndpoints;
+import dev.koru.api.rollout.RolloutApi;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.cli.common.ExitCodes;
@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 /** Polls a rollout until it reaches a goal. It outlasts controller outages. */
 final class RolloutWatcher {
     private static final long POLL_INTERVAL_MILLIS = 500;
-private static final long QUEUE_INTERVAL_MILLIS = 2000;
+    private static final long QUEUE_INTERVAL_MILLIS = 2000;
 
     @Option(
             names = "--timeout-seconds",
@@ -91,25 +91,28 @@ private static final long QUEUE_INTERVAL_MILLIS = 2000;
     }
 
     /** Repeats {@code start} while another rollout overlaps it. Returns empty if the timeout passes. */
-Optional<RolloutStatus> awaitStart(Supplier<RolloutStatus> start, OutputOptions output) throws InterruptedException {
- boolean queued = false;
- do {
-  try {
-   return Optional.of(start.get());
-  } catch (ApiException e) {
-   String message = String.valueOf(e.getMessage());
-   boolean overlaps = e.code() == ErrorCode.CONFLICT && message.startsWith(RolloutApi.OVERLAP_MESSAGE);
-   if (!overlaps && !(queued && e.code().isRetryable())) { throw e; }
-   queued = true;
-   printIfChanged("queued: " + message.replaceFirst(";.*", ""), output);
-  }
-  Thread.sleep(QUEUE_INTERVAL_MILLIS);
- } while (hasTimeLeft());
- printTimeout(output);
- return Optional.empty();
-}
+    Optional<RolloutStatus> awaitStart(Supplier<RolloutStatus> start, OutputOptions output)
+            throws InterruptedException {
+        boolean queued = false;
+        do {
+            try {
+                return Optional.of(start.get());
+            } catch (ApiException e) {
+                String message = String.valueOf(e.getMessage());
+                boolean overlaps = e.code() == ErrorCode.CONFLICT && message.startsWith(RolloutApi.OVERLAP_MESSAGE);
+                if (!overlaps && !(queued && e.code().isRetryable())) {
+                    throw e;
+                }
+                queued = true;
+                printIfChanged("queued: " + message.replaceFirst(";.*", ""), output);
+            }
+            Thread.sleep(QUEUE_INTERVAL_MILLIS);
+        } while (hasTimeLeft());
+        printTimeout(output);
+        return Optional.empty();
+    }
 
-/** Returns {@code previous} during an outage. */
+    /** Returns {@code previous} during an outage. */
     private RolloutReport refreshReport(KoruClient client, RolloutReport previous, OutputOptions output) {
         Optional<RolloutReport> fetched = tryFetch(
                 () -> RolloutReport.fetchReport(client, previous.status().id()), output);

@@ -1,7 +1,4 @@
 package dev.koru.cli.rollout;
-import picocli.CommandLine.Option;
-import java.util.Optional;
-import dev.koru.cli.common.ExitCodes;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
@@ -11,10 +8,13 @@ import dev.koru.api.json.Yaml;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.cli.common.ApiCommand;
+import dev.koru.cli.common.ExitCodes;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -24,17 +24,24 @@ final class StartCommand extends ApiCommand {
     @Parameters(paramLabel = "FILE", description = "Rollout spec in YAML.")
     Path file;
 
-    @Option(names = "--queue", description = "Wait until no active rollout of the component overlaps the targets, and start then.")
-boolean queue;
+    @Option(
+            names = "--queue",
+            description = "Wait until no active rollout of the component overlaps the targets, and start then.")
+    boolean queue;
 
-@Mixin
-WaitOptions wait;
+    @Mixin
+    WaitOptions wait;
 
     @Override
     protected void execute(KoruClient client) throws IOException, InterruptedException {
         RolloutSpec spec = Yaml.readRequest(file, RolloutSpec.class);
-  Optional<RolloutStatus> status = queue ? wait.watcher.awaitStart(() -> startOrReattach(client, spec), output) : Optional.of(startOrReattach(client, spec));
-  setExitCode(status.isEmpty() ? ExitCodes.WAIT_TIMEOUT : wait.reportRollout(client, status.get(), RolloutWatcher.Goal.ENDED, output));
+        Optional<RolloutStatus> status = queue
+                ? wait.watcher.awaitStart(() -> startOrReattach(client, spec), output)
+                : Optional.of(startOrReattach(client, spec));
+        setExitCode(
+                status.isEmpty()
+                        ? ExitCodes.WAIT_TIMEOUT
+                        : wait.reportRollout(client, status.get(), RolloutWatcher.Goal.ENDED, output));
     }
 
     private RolloutStatus startOrReattach(KoruClient client, RolloutSpec spec) {

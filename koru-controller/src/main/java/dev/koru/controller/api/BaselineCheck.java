@@ -1,5 +1,4 @@
 package dev.koru.controller.api;
-import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
@@ -9,6 +8,7 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.CanaryRollbacks;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Commands;
+import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.DesiredStates;
 import dev.koru.controller.state.Enrollments;
 import dev.koru.controller.state.Lineages;
@@ -73,7 +73,8 @@ final class BaselineCheck {
     }
 
     /** A rolled-back model cannot be a baseline, also if a restore has lost the rollback and only its canaries have it again. */
-    private CompletableFuture<Void> checkLostRollback(ControllerState clusterState, Command.Builder command) { ControllerState state = ComponentStates.selectByCommand(clusterState, command.build());
+    private CompletableFuture<Void> checkLostRollback(ControllerState clusterState, Command.Builder command) {
+        ControllerState state = ComponentStates.selectByCommand(clusterState, command.build());
         if (!command.hasSetBaseline() && !command.getRegisterModel().getBaseline()) {
             return CompletableFuture.allOf();
         }
@@ -81,26 +82,28 @@ final class BaselineCheck {
                 ? command.getSetBaseline().getDigest()
                 : command.getRegisterModel().getManifest().getDigest();
         long modelId = ModelDigests.toModelId(digest);
-        return requests.callOnReplica(() -> tracker.listObservedModels(state.getSelectedComponent())).thenAccept(partitions -> {
-            BitSet reportingCohorts = Cohorts.toSet(partitions.stream()
-                    .flatMap(observed -> observed.getCountsList().stream())
-                    .filter(count -> count.getModelId() == modelId)
-                    .mapToInt(ObservedModels.Count::getCohortId));
-            BitSet unproven = CanaryRollbacks.findUnprovenCohorts(state, digest, reportingCohorts);
-            if (command.hasSetBaseline()) {
-                unproven.and(Cohorts.toSet(command.getSetBaseline().getCohortIdsList()));
-            }
-            if (!unproven.isEmpty()) {
-                throw ApiException.conflict(
-                        "the model was rolled back after the backup, and no robot has reported it in "
-                                + Cohorts.describeSet(state.getInventory(), unproven)
-                                + "; declare the model that they run, and use 'koru rollout retry' for this one");
-            }
-        });
+        return requests.callOnReplica(() -> tracker.listObservedModels(state.getSelectedComponent()))
+                .thenAccept(partitions -> {
+                    BitSet reportingCohorts = Cohorts.toSet(partitions.stream()
+                            .flatMap(observed -> observed.getCountsList().stream())
+                            .filter(count -> count.getModelId() == modelId)
+                            .mapToInt(ObservedModels.Count::getCohortId));
+                    BitSet unproven = CanaryRollbacks.findUnprovenCohorts(state, digest, reportingCohorts);
+                    if (command.hasSetBaseline()) {
+                        unproven.and(Cohorts.toSet(command.getSetBaseline().getCohortIdsList()));
+                    }
+                    if (!unproven.isEmpty()) {
+                        throw ApiException.conflict(
+                                "the model was rolled back after the backup, and no robot has reported it in "
+                                        + Cohorts.describeSet(state.getInventory(), unproven)
+                                        + "; declare the model that they run, and use 'koru rollout retry' for this one");
+                    }
+                });
     }
 
     /** Fails with {@link ErrorCode#UNAVAILABLE} if robots get a model, and a partition has not told which they run. */
-    private CompletableFuture<ModelChanges> findChanges(ControllerState clusterState, Command.Builder command) { ControllerState before = ComponentStates.selectByCommand(clusterState, command.build());
+    private CompletableFuture<ModelChanges> findChanges(ControllerState clusterState, Command.Builder command) {
+        ControllerState before = ComponentStates.selectByCommand(clusterState, command.build());
         ControllerState after = Commands.applyCommand(before, command.build());
         Assignments assignments = DesiredStates.buildAssignments(after);
         BitSet assigned = Cohorts.subtract(findCohortsWithoutModel(before), findCohortsWithoutModel(after));
@@ -112,7 +115,8 @@ final class BaselineCheck {
         int partitionCount = assigned.intersects(Cohorts.findOccupied(after.getInventory()))
                 ? after.getTopology().getPartitionsCount()
                 : 0;
-        return requests.startOnReplica(() -> awaitObservedModels(before.getSelectedComponent(), partitionCount, MAX_POLL_COUNT))
+        return requests.startOnReplica(
+                        () -> awaitObservedModels(before.getSelectedComponent(), partitionCount, MAX_POLL_COUNT))
                 .thenApply(partitions -> {
                     ModelChanges changes = new ModelChanges(after.getInventory().getTable());
                     partitions.stream()
@@ -166,7 +170,8 @@ final class BaselineCheck {
         return countsByCohort;
     }
 
-    private CompletableFuture<List<ObservedModels>> awaitObservedModels(String component, int partitionCount, int remainingPollCount) {
+    private CompletableFuture<List<ObservedModels>> awaitObservedModels(
+            String component, int partitionCount, int remainingPollCount) {
         if (tracker.hasCurrentObservations(partitionCount)) {
             return CompletableFuture.completedFuture(tracker.listObservedModels(component));
         }

@@ -1,7 +1,4 @@
 package dev.koru.controller.api;
-import java.util.BitSet;
-import dev.koru.controller.proto.ControllerState;
-import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.cluster.NodeContext;
@@ -9,9 +6,11 @@ import dev.koru.cluster.SitePartitions;
 import dev.koru.controller.model.ModelCopies;
 import dev.koru.controller.peer.NodeReplicas;
 import dev.koru.controller.peer.PartitionCaller;
+import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.service.LocalObservation;
 import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.Lineages;
 import dev.koru.controller.state.Regions;
 import dev.koru.protocol.FeatureLevels;
@@ -21,6 +20,7 @@ import dev.koru.protocol.wire.PartitionStatus;
 import dev.koru.protocol.wire.ReplicaStatus;
 import dev.koru.protocol.wire.Topology;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -375,20 +375,22 @@ record ClusterDescriber(
     }
 
     private void addBaselineWarning(List<String> warnings) {
-BitSet lacking = Cohorts.subtract(Cohorts.findOccupied(local.state().getInventory()), Cohorts.findCacheCohorts(local.state()));
-BitSet unassigned = (BitSet) lacking.clone();
-BitSet cleared = new BitSet();
-// A cohort need not have every component.
-for (ControllerState scoped : ComponentStates.selectEach(local.state())) {
- unassigned.and(Lineages.findCohorts(scoped.getLineages(), lineage -> lineage.getPromotionsCount() == 0));
- cleared.or(Lineages.findCohorts(scoped.getLineages(), lineage -> lineage.getClearedPromotionsCount() > 0));
-}
-lacking.and(Cohorts.unite(unassigned, cleared));
-int cohortCount = lacking.cardinality();
+        BitSet lacking = Cohorts.subtract(
+                Cohorts.findOccupied(local.state().getInventory()), Cohorts.findCacheCohorts(local.state()));
+        BitSet unassigned = (BitSet) lacking.clone();
+        BitSet cleared = new BitSet();
+        // A cohort need not have every component.
+        for (ControllerState scoped : ComponentStates.selectEach(local.state())) {
+            unassigned.and(Lineages.findCohorts(scoped.getLineages(), lineage -> lineage.getPromotionsCount() == 0));
+            cleared.or(Lineages.findCohorts(scoped.getLineages(), lineage -> lineage.getClearedPromotionsCount() > 0));
+        }
+        lacking.and(Cohorts.unite(unassigned, cleared));
+        int cohortCount = lacking.cardinality();
         if (cohortCount > 0) {
-            warnings.add(
-                    cohortCount + " cohorts have no known-good model" + (local.state().getOtherComponentsCount() == 0 ? "" : " in some component") + ", so their robots keep the models that they have."
-                            + " To declare the model that they run, run: koru model baseline MODEL");
+            warnings.add(cohortCount + " cohorts have no known-good model"
+                    + (local.state().getOtherComponentsCount() == 0 ? "" : " in some component")
+                    + ", so their robots keep the models that they have."
+                    + " To declare the model that they run, run: koru model baseline MODEL");
         }
     }
 }

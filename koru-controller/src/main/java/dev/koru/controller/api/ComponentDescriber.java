@@ -1,18 +1,19 @@
 package dev.koru.controller.api;
-import dev.koru.protocol.Components;
-import java.util.List;
-import dev.koru.controller.state.Lineages;
-import java.util.function.Predicate;
-import dev.koru.controller.state.Models;
-import java.util.TreeMap;
-import dev.koru.controller.state.ComponentStates;
-import java.util.Map;
-import dev.koru.controller.proto.RolloutRecord;
-import java.util.Comparator;
-import dev.koru.controller.state.Cohorts;
+
 import dev.koru.api.model.ComponentInfo;
-import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.ComponentStates;
+import dev.koru.controller.state.Lineages;
+import dev.koru.controller.state.Models;
+import dev.koru.controller.state.Rollouts;
+import dev.koru.protocol.Components;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Builds the API's descriptions of components. */
 final class ComponentDescriber {
@@ -33,7 +34,9 @@ final class ComponentDescriber {
         Cohorts.findOccupied(state.getInventory()).stream()
                 .forEach(cohortId -> Lineages.findKnownGood(Lineages.getLineage(state.getLineages(), cohortId))
                         .ifPresent(promotion -> robotCountsByDigest.merge(
-                                promotion.getDigest(), state.getInventory().getCohortRobotCounts(cohortId), Integer::sum)));
+                                promotion.getDigest(),
+                                state.getInventory().getCohortRobotCounts(cohortId),
+                                Integer::sum)));
         return robotCountsByDigest.entrySet().stream()
                 .map(entry -> new ComponentInfo.KnownGoodModel(
                         Models.getModel(state, entry.getKey()).getManifest().getName(), entry.getValue()))

@@ -1,5 +1,4 @@
 package dev.koru.controller.api;
-import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.MutationContext;
@@ -14,6 +13,7 @@ import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.PrefetchRecord;
 import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.DesiredStates;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.Prefetches;
@@ -53,17 +53,21 @@ public final class DownloadService implements DownloadApi {
 
     @Override
     public CompletableFuture<ModelDownloads> getDownloads(String model) {
-        return requests.readState().thenApply(state -> ComponentStates.selectByModel(state, model)).thenCompose(state -> {
-            checkSupport(state, "the progress of downloads");
-            String digest = Models.getModel(state, model).getManifest().getDigest();
-            Assignments assignments = DesiredStates.buildAssignments(state);
-            BitSet cohortIds = Cohorts.toSet(listRobotCohorts(state).stream()
-                    .filter(cohortId -> storesModel(DesiredStates.getState(assignments, cohortId), digest)));
-            return new RobotStatusReader(partitions, state, assignments)
-                    .queryOwnPartitions(
-                            cohortIds, RobotStatusQuery.newBuilder().setDownloadModelId(ModelDigests.toModelId(digest)))
-                    .thenApply(page -> sumSites(state, assignments, digest, cohortIds, page.getDownloadsList()));
-        });
+        return requests.readState()
+                .thenApply(state -> ComponentStates.selectByModel(state, model))
+                .thenCompose(state -> {
+                    checkSupport(state, "the progress of downloads");
+                    String digest = Models.getModel(state, model).getManifest().getDigest();
+                    Assignments assignments = DesiredStates.buildAssignments(state);
+                    BitSet cohortIds = Cohorts.toSet(listRobotCohorts(state).stream()
+                            .filter(cohortId -> storesModel(DesiredStates.getState(assignments, cohortId), digest)));
+                    return new RobotStatusReader(partitions, state, assignments)
+                            .queryOwnPartitions(
+                                    cohortIds,
+                                    RobotStatusQuery.newBuilder().setDownloadModelId(ModelDigests.toModelId(digest)))
+                            .thenApply(
+                                    page -> sumSites(state, assignments, digest, cohortIds, page.getDownloadsList()));
+                });
     }
 
     static void checkSupport(ControllerState state, String subject) {

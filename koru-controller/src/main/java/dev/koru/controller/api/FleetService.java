@@ -1,11 +1,10 @@
 package dev.koru.controller.api;
-import dev.koru.api.fleet.ComponentQuery;
-import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
 import dev.koru.api.fleet.Cohort;
+import dev.koru.api.fleet.ComponentQuery;
 import dev.koru.api.fleet.FleetApi;
 import dev.koru.api.fleet.FleetSummary;
 import dev.koru.api.fleet.ImportPreview;
@@ -22,6 +21,7 @@ import dev.koru.controller.proto.InventoryFragment;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Commands;
+import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.DesiredStates;
 import dev.koru.controller.state.ImportImpact;
 import dev.koru.controller.state.Rollouts;
@@ -99,7 +99,8 @@ public final class FleetService implements FleetApi {
 
     @Override
     public CompletableFuture<List<Cohort>> listCohorts(ComponentQuery query) {
-        return requests.readState().thenApply(state -> describeCohorts(ComponentStates.selectByName(state, query.component())));
+        return requests.readState()
+                .thenApply(state -> describeCohorts(ComponentStates.selectByName(state, query.component())));
     }
 
     @Override
@@ -169,7 +170,9 @@ public final class FleetService implements FleetApi {
         Map<Long, String> rolloutNames = Rollouts.listActive(state).stream()
                 .collect(Collectors.toMap(RolloutRecord::getId, RolloutRecord::getName));
         Map<Integer, String> oldArmRolloutNames = new HashMap<>();
-        state.getRolloutsList().stream().filter(rollout -> ComponentStates.isSelected(state, rollout)).forEach(rollout -> rollout.getOldArmCohortIdsList()
+        state.getRolloutsList().stream()
+                .filter(rollout -> ComponentStates.isSelected(state, rollout))
+                .forEach(rollout -> rollout.getOldArmCohortIdsList()
                         .forEach(cohortId -> oldArmRolloutNames.put(cohortId, rollout.getName())));
         List<Cohort> cohorts = new ArrayList<>();
         for (FleetTable.Cohort cohort : table.getCohortsList()) {

@@ -1,12 +1,11 @@
 package dev.koru.controller.api;
-import dev.koru.protocol.Components;
-import dev.koru.api.model.ComponentInfo;
 
 import dev.koru.api.ActionRequest;
 import dev.koru.api.MutationContext;
 import dev.koru.api.PageQuery;
 import dev.koru.api.fleet.ModelChange;
 import dev.koru.api.model.BaselineRequest;
+import dev.koru.api.model.ComponentInfo;
 import dev.koru.api.model.LabelRequest;
 import dev.koru.api.model.ModelApi;
 import dev.koru.api.model.ModelInfo;
@@ -24,6 +23,7 @@ import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.ModelChanges;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.StoredDocuments;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.ModelManifest;
 import java.time.Instant;
@@ -59,14 +59,20 @@ public final class ModelService implements ModelApi {
     }
 
     @Override
-public CompletableFuture<List<ComponentInfo>> listComponents() { return requests.readState().thenApply(ComponentDescriber::describeComponents); }
+    public CompletableFuture<List<ComponentInfo>> listComponents() {
+        return requests.readState().thenApply(ComponentDescriber::describeComponents);
+    }
 
-@Override
-public CompletableFuture<List<ModelInfo>> listModelsWithFile(String fileDigest) {
- return requests.readState().thenCompose(state -> uploads.findModelsWithFile(state, fileDigest)).thenApply(models -> models.stream().map(ModelService::describeModel).toList());
-}
+    @Override
+    public CompletableFuture<List<ModelInfo>> listModelsWithFile(String fileDigest) {
+        return requests.readState()
+                .thenCompose(state -> uploads.findModelsWithFile(state, fileDigest))
+                .thenApply(models ->
+                        models.stream().map(ModelService::describeModel).toList());
+    }
 
-@Override public CompletableFuture<ModelInfo> setBaseline(MutationContext context, String model, BaselineRequest request) {
+    @Override
+    public CompletableFuture<ModelInfo> setBaseline(MutationContext context, String model, BaselineRequest request) {
         Command.Builder command = requests.createCommand(
                         context, "model.baseline", model, StoredDocuments.formatAuditDetail(request.toSelector()))
                 .setConfirmed(request.confirm());
@@ -147,6 +153,8 @@ public CompletableFuture<List<ModelInfo>> listModelsWithFile(String fileDigest) 
                                 file.getPath(),
                                 file.getHardwareRevision().isEmpty() ? null : file.getHardwareRevision(),
                                 file.getDigest(),
-                                file.getSizeBytes())).toList(), Components.toDisplayName(manifest.getComponent()));
+                                file.getSizeBytes()))
+                        .toList(),
+                Components.toDisplayName(manifest.getComponent()));
     }
 }

@@ -83,7 +83,9 @@ final class ProgressQuery {
                 .thenCombine(
                         revertCheck.fetchResult(),
                         (finished, reverts) -> new RolloutProgress(
-                                countRobots(reachedCohorts, statusless) - unreachable.join().getUnsupportedRobotCount(), desiredCount - desired.join().getUnsupportedRobotCount(),
+                                countRobots(reachedCohorts, statusless)
+                                        - unreachable.join().getUnsupportedRobotCount(),
+                                desiredCount - desired.join().getUnsupportedRobotCount(),
                                 desired.join().getMatchCount()
                                         + undesired.join().getMatchCount(),
                                 unreachable.join().getMatchCount(),
@@ -92,11 +94,16 @@ final class ProgressQuery {
                                         reverts.expiredLeaseCount(),
                                         reverts.unreverted().count()),
                                 listDivergentRobots(reverts, inspected.join()),
-                                Math.max(0, desiredCount - desired.join().getUnsupportedRobotCount() - desired.join().getMatchCount()),
+                                Math.max(
+                                        0,
+                                        desiredCount
+                                                - desired.join().getUnsupportedRobotCount()
+                                                - desired.join().getMatchCount()),
                                 reverts.remaining().count(),
                                 reverts.outOfService().count(),
                                 reverts.revoked().count(),
-                                /* revertConfirmed= */ false, unreachable.join().getUnsupportedRobotCount()));
+                                /* revertConfirmed= */ false,
+                                unreachable.join().getUnsupportedRobotCount()));
     }
 
     private int countRobots(BitSet cohortIds, StatuslessRobots statusless) {

@@ -1,5 +1,4 @@
 package dev.koru.controller.api;
-import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.ApiException;
 import dev.koru.controller.gate.PartitionTracker;
@@ -7,6 +6,7 @@ import dev.koru.controller.policy.Policies;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.Lineages;
 import dev.koru.controller.state.Models;
 import dev.koru.protocol.ModelDigests;
@@ -24,7 +24,8 @@ record RecallCheck(PartitionTracker tracker) {
      * Throws {@link ApiException} if {@code command} is unconfirmed and may stop such robots. The refusal is provisional,
      * because {@code state} may lack a baseline. Call it on the replica's event loop.
      */
-    void checkCommand(ControllerState clusterState, Command command) { ControllerState state = ComponentStates.selectByCommand(clusterState, command);
+    void checkCommand(ControllerState clusterState, Command command) {
+        ControllerState state = ComponentStates.selectByCommand(clusterState, command);
         OptionalInt modelIndex = Models.findIndex(state, command.getRecallModel());
         if (command.getConfirmed() || modelIndex.isEmpty()) {
             return;

@@ -1,17 +1,15 @@
 package dev.koru.controller.api;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import dev.koru.protocol.Components;
-import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.json.Json;
 import dev.koru.api.robot.LiveRobot;
 import dev.koru.api.robot.LiveState;
 import dev.koru.api.robot.WorstRobot;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.DesiredStates;
 import dev.koru.controller.state.Enrollments;
 import dev.koru.controller.state.Models;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Releases;
 import dev.koru.protocol.report.RobotConditions;
@@ -23,6 +21,8 @@ import dev.koru.protocol.wire.WorstRobots;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +37,9 @@ final class RobotDescriber {
     private final FleetTable table;
     private final Assignments assignments;
     /** The components that a description of "main" includes. */
-private final SortedMap<String, Assignments> otherAssignments = new TreeMap<>();
+    private final SortedMap<String, Assignments> otherAssignments = new TreeMap<>();
 
-private final ModelNames models;
+    private final ModelNames models;
     private final Set<String> revokedNames;
 
     RobotDescriber(ControllerState state) {
@@ -47,9 +47,13 @@ private final ModelNames models;
         table = state.getInventory().getTable();
         assignments = DesiredStates.buildAssignments(state);
         if (state.getSelectedComponent().equals(Components.MAIN)) {
-state.getOtherComponentsMap().keySet().forEach(component -> otherAssignments.put(component, DesiredStates.buildAssignments(ComponentStates.selectComponent(state, component))));
-}
-models = new ModelNames(state);
+            state.getOtherComponentsMap()
+                    .keySet()
+                    .forEach(component -> otherAssignments.put(
+                            component,
+                            DesiredStates.buildAssignments(ComponentStates.selectComponent(state, component))));
+        }
+        models = new ModelNames(state);
         revokedNames = Set.copyOf(state.getRevocations().getRobotNamesList());
     }
 
@@ -65,31 +69,45 @@ models = new ModelNames(state);
                 robot.getCohortId(),
                 getState(robot),
                 robot.hasStatus() ? models.getName(status.getRunningModelId()) : null,
-                findDesiredName(assignments, robot), robot.hasStatus() ? formatCondition(status) : null,
+                findDesiredName(assignments, robot),
+                robot.hasStatus() ? formatCondition(status) : null,
                 findCause(robot),
                 robot.hasLastSeenAgeMillis() ? robot.getLastSeenAgeMillis() : null,
                 toNullIfEmpty(status.getAgentVersion()),
                 expirySeconds > 0 && expirySeconds < Instant.MAX.getEpochSecond()
                         ? Instant.ofEpochSecond(expirySeconds)
-                        : null, otherAssignments.entrySet().stream().map(entry -> describeComponent(robot, entry.getKey(), entry.getValue())).filter(other -> other.model() != null || other.desiredModel() != null).toList());
-}
+                        : null,
+                otherAssignments.entrySet().stream()
+                        .map(entry -> describeComponent(robot, entry.getKey(), entry.getValue()))
+                        .filter(other -> other.model() != null || other.desiredModel() != null)
+                        .toList());
+    }
 
-private LiveRobot.OtherComponent describeComponent(RobotStatusPage.Robot robot, String component, Assignments own) {
- Optional<RobotStatus> status = Components.findStatus(robot.getStatus(), component);
- return new LiveRobot.OtherComponent(component,
-   status.filter(found -> found.getRunningModelId() != 0).map(found -> models.getName(found.getRunningModelId())).orElse(null),
-   findDesiredName(own, robot),
-   status.map(RobotDescriber::formatCondition).orElse(null),
-   robot.hasStatus() && !robot.getStatus().getSupportsComponents() ? "upgrade the agent: it predates components" : status.map(found -> toNullIfEmpty(found.getCause())).orElse(null));
-}
+    private LiveRobot.OtherComponent describeComponent(RobotStatusPage.Robot robot, String component, Assignments own) {
+        Optional<RobotStatus> status = Components.findStatus(robot.getStatus(), component);
+        return new LiveRobot.OtherComponent(
+                component,
+                status.filter(found -> found.getRunningModelId() != 0)
+                        .map(found -> models.getName(found.getRunningModelId()))
+                        .orElse(null),
+                findDesiredName(own, robot),
+                status.map(RobotDescriber::formatCondition).orElse(null),
+                robot.hasStatus() && !robot.getStatus().getSupportsComponents()
+                        ? "upgrade the agent: it predates components"
+                        : status.map(found -> toNullIfEmpty(found.getCause())).orElse(null));
+    }
 
-private @Nullable String findDesiredName(Assignments own, RobotStatusPage.Robot robot) {
- return DesiredStates.findDesiredDigest(DesiredStates.getState(own, robot.getCohortId())).map(digest -> models.getName(ModelDigests.toModelId(digest))).orElse(null);
-}
+    private @Nullable String findDesiredName(Assignments own, RobotStatusPage.Robot robot) {
+        return DesiredStates.findDesiredDigest(DesiredStates.getState(own, robot.getCohortId()))
+                .map(digest -> models.getName(ModelDigests.toModelId(digest)))
+                .orElse(null);
+    }
 
-private static String formatCondition(RobotStatus status) { return Json.formatEnum(status.getCondition()).replace("condition_", ""); }
+    private static String formatCondition(RobotStatus status) {
+        return Json.formatEnum(status.getCondition()).replace("condition_", "");
+    }
 
-WorstRobot describeWorstRobot(WorstRobots.Robot robot, String metric) {
+    WorstRobot describeWorstRobot(WorstRobots.Robot robot, String metric) {
         FleetTable.Cohort cohort = table.getCohorts(robot.getCohortId());
         return new WorstRobot(
                 getRobotName(robot.getRobotId()),

@@ -1,5 +1,4 @@
 package dev.koru.controller.api;
-import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.Validation;
 import dev.koru.api.json.Json;
@@ -13,6 +12,7 @@ import dev.koru.controller.proto.Departures;
 import dev.koru.controller.proto.RobotRankings;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.Metrics;
 import dev.koru.controller.state.MoveDestinations;
 import dev.koru.controller.state.Rollouts;
@@ -105,8 +105,9 @@ record RobotRanker(PartitionCaller partitions, ControllerState state, RolloutRec
 
     private BitSet selectCohorts(WorstRobotQuery query) {
         FleetTable table = state.getInventory().getTable();
-        BitSet members =
-                Cohorts.unite(Rollouts.getTargetCohorts(rollout), Rollouts.getMonitoredCohorts(ComponentStates.selectComponent(state, rollout), rollout));
+        BitSet members = Cohorts.unite(
+                Rollouts.getTargetCohorts(rollout),
+                Rollouts.getMonitoredCohorts(ComponentStates.selectComponent(state, rollout), rollout));
         return Cohorts.toSet(members.stream().filter(cohortId -> switch (getScope(query)) {
             case FLEET -> true;
             case SITE -> Cohorts.getSite(table, cohortId).getName().equals(query.scopeName());

@@ -1,5 +1,4 @@
 package dev.koru.controller.api;
-import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
@@ -19,6 +18,7 @@ import dev.koru.controller.gate.PartitionTracker;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.DesiredStates;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.protocol.report.RobotConditions;
@@ -52,7 +52,8 @@ public final class RobotService implements RobotApi {
 
     @Override
     public CompletableFuture<List<RobotCounts>> countRobots(RobotCountsQuery query) {
-        return readState(query.component()).thenCompose(state -> requests.callOnReplica(() -> new Observations(
+        return readState(query.component())
+                .thenCompose(state -> requests.callOnReplica(() -> new Observations(
                                 tracker.listObservedModels(state.getSelectedComponent()),
                                 tracker.hasCurrentObservations(
                                         state.getTopology().getPartitionsCount())))
@@ -113,7 +114,8 @@ public final class RobotService implements RobotApi {
                             state,
                             IngestRequest.newBuilder()
                                     .setRobotStatusQuery(RobotStatusQuery.newBuilder()
-                                            .setComponent(state.getSelectedComponent()).addRobotIds(robotId)
+                                            .setComponent(state.getSelectedComponent())
+                                            .addRobotIds(robotId)
                                             .setLimit(1)
                                             .setIncludeModelChanges(true)
                                             .setIncludeSpooledModels(true)))
@@ -132,10 +134,10 @@ public final class RobotService implements RobotApi {
     }
 
     private CompletableFuture<ControllerState> readState(@Nullable String component) {
-return requests.readState().thenApply(state -> ComponentStates.selectByName(state, component));
-}
+        return requests.readState().thenApply(state -> ComponentStates.selectByName(state, component));
+    }
 
-private static BitSet selectCohorts(
+    private static BitSet selectCohorts(
             ControllerState state, @Nullable String site, @Nullable String hardwareRevision, @Nullable String task) {
         return Cohorts.selectCohorts(
                 state.getInventory(),

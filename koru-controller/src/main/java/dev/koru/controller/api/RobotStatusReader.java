@@ -35,7 +35,9 @@ record RobotStatusReader(PartitionCaller partitions, ControllerState state, Assi
                         state,
                         cohortIds,
                         ids -> IngestRequest.newBuilder()
-                                .setRobotStatusQuery(query.clone().setComponent(state.getSelectedComponent()).addAllCohortIds(ids)))
+                                .setRobotStatusQuery(query.clone()
+                                        .setComponent(state.getSelectedComponent())
+                                        .addAllCohortIds(ids)))
                 .thenApply(RobotStatusReader::mergeResponses);
     }
 
@@ -87,7 +89,10 @@ record RobotStatusReader(PartitionCaller partitions, ControllerState state, Assi
 
     private CompletableFuture<RobotStatusPage> sendQuery(RobotStatusQuery.Builder query) {
         return partitions
-                .sendToAll(state, IngestRequest.newBuilder().setRobotStatusQuery(query.setComponent(state.getSelectedComponent())))
+                .sendToAll(
+                        state,
+                        IngestRequest.newBuilder()
+                                .setRobotStatusQuery(query.setComponent(state.getSelectedComponent())))
                 .thenApply(RobotStatusReader::mergeResponses);
     }
 
@@ -100,7 +105,8 @@ record RobotStatusReader(PartitionCaller partitions, ControllerState state, Assi
     private static RobotStatusPage mergePages(RobotStatusPage first, RobotStatusPage second) {
         return first.toBuilder()
                 .addAllRobots(second.getRobotsList())
-                .addAllDownloads(second.getDownloadsList()).setUnsupportedRobotCount(first.getUnsupportedRobotCount() + second.getUnsupportedRobotCount())
+                .addAllDownloads(second.getDownloadsList())
+                .setUnsupportedRobotCount(first.getUnsupportedRobotCount() + second.getUnsupportedRobotCount())
                 .setMatchCount(first.getMatchCount() + second.getMatchCount())
                 .build();
     }

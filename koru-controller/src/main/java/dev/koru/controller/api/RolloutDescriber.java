@@ -1,6 +1,4 @@
 package dev.koru.controller.api;
-import dev.koru.protocol.Components;
-import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.rollout.Explanation;
 import dev.koru.api.rollout.RolloutSpec;
@@ -10,9 +8,11 @@ import dev.koru.controller.gate.StageTimeouts;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.Lineages;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredDocuments;
+import dev.koru.protocol.Components;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
@@ -66,14 +66,18 @@ record RolloutDescriber(ControllerState state, Map<Long, Explanation> explanatio
                 Rollouts.isWatched(rollout) ? Instant.ofEpochMilli(rollout.getWatchEndEpochMillis()) : null,
                 List.of(),
                 assigned.cardinality(),
-                Cohorts.countRobots(state.getInventory(), assigned), Components.toDisplayName(rollout.getModel().getComponent()));
+                Cohorts.countRobots(state.getInventory(), assigned),
+                Components.toDisplayName(rollout.getModel().getComponent()));
     }
 
     private BitSet findAssignedCohorts(RolloutRecord rollout) {
         BitSet cohortIds = Rollouts.getCandidateCohorts(rollout);
         if (!Rollouts.isActive(rollout)) {
-            ControllerState scoped = ComponentStates.selectComponent(state, rollout); cohortIds.and(Lineages.findCohorts(scoped.getLineages(), lineage -> Lineages.getPromotingRolloutId(lineage) == rollout.getId()));
-            Rollouts.listSelectedActive(scoped).forEach(active -> cohortIds.andNot(Rollouts.getCandidateCohorts(active)));
+            ControllerState scoped = ComponentStates.selectComponent(state, rollout);
+            cohortIds.and(Lineages.findCohorts(
+                    scoped.getLineages(), lineage -> Lineages.getPromotingRolloutId(lineage) == rollout.getId()));
+            Rollouts.listSelectedActive(scoped)
+                    .forEach(active -> cohortIds.andNot(Rollouts.getCandidateCohorts(active)));
         }
         return cohortIds;
     }

@@ -1,5 +1,4 @@
 package dev.koru.controller.api;
-import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.PageQuery;
 import dev.koru.api.rollout.Decision;
@@ -15,6 +14,7 @@ import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.service.LocalObservation;
+import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredDocuments;
 import java.util.List;
@@ -73,8 +73,14 @@ final class RolloutQueries {
             RolloutRecord record = Rollouts.getRollout(state, rollout);
             return progressCache.getResult(
                     List.of(record.getId(), state.getStamp()),
-                    () -> requests.callOnReplica(() -> Map.entry(observer.get(), tracker.listObservedModels(record.getModel().getComponent())))
-                            .thenCompose(local -> new ProgressQuery(partitions, ComponentStates.selectComponent(state, record), record, local.getKey())
+                    () -> requests.callOnReplica(() -> Map.entry(
+                                    observer.get(),
+                                    tracker.listObservedModels(record.getModel().getComponent())))
+                            .thenCompose(local -> new ProgressQuery(
+                                            partitions,
+                                            ComponentStates.selectComponent(state, record),
+                                            record,
+                                            local.getKey())
                                     .fetchProgress(local.getValue())));
         });
     }

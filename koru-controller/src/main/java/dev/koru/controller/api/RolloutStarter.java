@@ -1,5 +1,4 @@
 package dev.koru.controller.api;
-import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.MutationContext;
@@ -21,6 +20,7 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StartRollout;
 import dev.koru.controller.proto.StoredPlan;
 import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StartValidator;
@@ -66,7 +66,10 @@ final class RolloutStarter {
     CompletableFuture<RolloutPlan> planRollout(RolloutSpec spec) {
         return requests.readState()
                 .thenCompose(state -> createRollout(state, spec, false, true)
-                        .thenApplyAsync(start -> describePlan(ComponentStates.selectComponent(state, start.getRollout()), start.getRollout()), requests.getBulkWorker()));
+                        .thenApplyAsync(
+                                start -> describePlan(
+                                        ComponentStates.selectComponent(state, start.getRollout()), start.getRollout()),
+                                requests.getBulkWorker()));
     }
 
     private RolloutPlan describePlan(ControllerState state, RolloutRecord rollout) {
@@ -119,7 +122,9 @@ final class RolloutStarter {
                     return model.getName().equals(subject)
                             && Rollouts.listActive(state).stream()
                                     .noneMatch(active -> active.getName().equals(subject))
-                            && !StartValidator.findRevokingCohorts(ComponentStates.selectComponent(state, model.getComponent()), model.getDigest())
+                            && !StartValidator.findRevokingCohorts(
+                                            ComponentStates.selectComponent(state, model.getComponent()),
+                                            model.getDigest())
                                     .isEmpty();
                 })
                 .map(spec -> spec.withName(request.name()));
@@ -159,7 +164,8 @@ final class RolloutStarter {
 
     /** If {@code reproducible}, the first draw depends on the seed and not on the history. */
     private CompletableFuture<StartRollout.Builder> createRollout(
-            ControllerState clusterState, RolloutSpec spec, boolean retry, boolean reproducible) { ControllerState state = ComponentStates.selectByModel(clusterState, spec.model());
+            ControllerState clusterState, RolloutSpec spec, boolean retry, boolean reproducible) {
+        ControllerState state = ComponentStates.selectByModel(clusterState, spec.model());
         FreezeWindows.checkWindows(spec);
         RolloutPlanner planner = new RolloutPlanner(state, spec, retry);
         heapLimit.checkStart(state, planner.getTargets().cardinality());

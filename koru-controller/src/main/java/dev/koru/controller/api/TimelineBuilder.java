@@ -1,5 +1,4 @@
 package dev.koru.controller.api;
-import dev.koru.controller.state.ComponentStates;
 
 import dev.koru.api.json.Json;
 import dev.koru.api.robot.RobotTimeline;
@@ -8,6 +7,7 @@ import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.Origin;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.RobotStatusPage;
@@ -154,7 +154,8 @@ final class TimelineBuilder {
 
     private List<DecisionRecord> listDecisions(int pastCohortId) {
         return state.getDecisionsList().stream()
-                .filter(decision -> Rollouts.hasRollout(decision) && ComponentStates.isSelected(state, getRollout(decision)))
+                .filter(decision ->
+                        Rollouts.hasRollout(decision) && ComponentStates.isSelected(state, getRollout(decision)))
                 .filter(decision -> decision.getCohortIdsCount() == 0
                         ? pastCohortId >= 0
                                 && Rollouts.getTargetCohorts(getRollout(decision))

@@ -1,7 +1,4 @@
 package dev.koru.controller.api;
-import java.util.Objects;
-import dev.koru.protocol.Components;
-import dev.koru.controller.proto.ModelRecord;
 
 import com.google.protobuf.ByteString;
 import dev.koru.api.ApiException;
@@ -24,12 +21,14 @@ import dev.koru.controller.model.UploadWriter;
 import dev.koru.controller.policy.Policies;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.ModelRecord;
 import dev.koru.controller.proto.RegisterModel;
 import dev.koru.controller.state.AuditLog;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.DuplicateReleases;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.SigningKeys;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Releases;
@@ -44,6 +43,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -114,7 +114,8 @@ public final class UploadService implements UploadApi {
                     ModelManifest.Builder manifest = Models.findKeptModel(state, registration.digest())
                             .orElseThrow(() -> createIncompleteError(registration))
                             .toBuilder()
-                            .clearSigningKey().clearComponent()
+                            .clearSigningKey()
+                            .clearComponent()
                             .mergeFrom(signed.toBuilder().clearSizeBytes().build());
                     return accessDisk(() -> writer.countMissingBytes(manifest.build()))
                             .thenCompose(missingBytes -> {
@@ -162,19 +163,27 @@ public final class UploadService implements UploadApi {
     }
 
     /** Fails if this controller lacks the listing of a stored release, because the result would then be incomplete. */
-CompletableFuture<List<ModelRecord>> findModelsWithFile(ControllerState state, String fileDigest) {
- return accessDisk(() -> {
-  List<ModelRecord> holders = new ArrayList<>();
-  for (ModelRecord model : state.getModelsList()) {
-   ModelManifest manifest = model.getManifest();
-   Map<String, Long> sizesByDigest = model.getDeleted() ? Releases.getFileSizes(manifest) : writer.findFileSizes(manifest).orElseThrow(() -> new ApiException(ErrorCode.UNAVAILABLE, "the leader has not received the listing of release '" + manifest.getName() + "' yet"));
-   if (sizesByDigest.containsKey(fileDigest)) { holders.add(model); }
-  }
-  return holders;
- });
-}
+    CompletableFuture<List<ModelRecord>> findModelsWithFile(ControllerState state, String fileDigest) {
+        return accessDisk(() -> {
+            List<ModelRecord> holders = new ArrayList<>();
+            for (ModelRecord model : state.getModelsList()) {
+                ModelManifest manifest = model.getManifest();
+                Map<String, Long> sizesByDigest = model.getDeleted()
+                        ? Releases.getFileSizes(manifest)
+                        : writer.findFileSizes(manifest)
+                                .orElseThrow(() -> new ApiException(
+                                        ErrorCode.UNAVAILABLE,
+                                        "the leader has not received the listing of release '" + manifest.getName()
+                                                + "' yet"));
+                if (sizesByDigest.containsKey(fileDigest)) {
+                    holders.add(model);
+                }
+            }
+            return holders;
+        });
+    }
 
-/** Begins a registration whose content arrives in one request. */
+    /** Begins a registration whose content arrives in one request. */
     CompletableFuture<ModelUpload> openUpload(ModelRegistration registration) {
         return checkRegistration(registration)
                 .thenCompose(signed -> new SingleRequestUpload(
@@ -281,7 +290,9 @@ CompletableFuture<List<ModelRecord>> findModelsWithFile(ControllerState state, S
 
     private Command.Builder createCommand(
             MutationContext context, ModelRegistration registration, ModelManifest manifest) {
-        String detail = manifest.getDigest() + (manifest.getComponent().isEmpty() ? "" : " of component " + manifest.getComponent()) + (registration.baseline() ? " as a baseline" : "");
+        String detail = manifest.getDigest()
+                + (manifest.getComponent().isEmpty() ? "" : " of component " + manifest.getComponent())
+                + (registration.baseline() ? " as a baseline" : "");
         return requests.createCommand(context, "model.register", manifest.getName(), detail)
                 .setConfirmed(registration.confirm())
                 .setRegisterModel(
@@ -291,9 +302,12 @@ CompletableFuture<List<ModelRecord>> findModelsWithFile(ControllerState state, S
     private static ModelManifest createManifest(ModelRegistration registration) {
         Validation.require(!ModelDigests.isValid(registration.name()), "name must not have the form of a digest");
         String component = Objects.requireNonNullElse(registration.component(), Components.MAIN_DISPLAY_NAME);
-Validation.require(Components.isValidName(component), "component must have " + Components.NAME_RULE + ", but is " + Validation.quote(component));
-ModelManifest.Builder manifest = ModelManifest.newBuilder()
-                .setName(registration.name()).setComponent(Components.toWireName(component))
+        Validation.require(
+                Components.isValidName(component),
+                "component must have " + Components.NAME_RULE + ", but is " + Validation.quote(component));
+        ModelManifest.Builder manifest = ModelManifest.newBuilder()
+                .setName(registration.name())
+                .setComponent(Components.toWireName(component))
                 .setDigest(registration.digest())
                 .setSizeBytes(registration.sizeBytes());
         try {

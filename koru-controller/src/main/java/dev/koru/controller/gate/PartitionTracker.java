@@ -1,7 +1,7 @@
 package dev.koru.controller.gate;
-import dev.koru.protocol.Components;
 
 import dev.koru.gate.state.Conditions;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.wire.ObservedModels;
 import dev.koru.protocol.wire.PartitionUpdate;
 import dev.koru.runtime.EventLoop;
@@ -50,7 +50,12 @@ public final class PartitionTracker {
                 : agesMillis.stream().flatMap(Optional::stream).max(Long::compare);
     }
 
-    public List<ObservedModels> listObservedModels(String component) { return observedModels.values().stream().map(observed -> component.equals(Components.MAIN) ? observed : observed.getComponentModelsOrDefault(component, ObservedModels.getDefaultInstance())).toList();
+    public List<ObservedModels> listObservedModels(String component) {
+        return observedModels.values().stream()
+                .map(observed -> component.equals(Components.MAIN)
+                        ? observed
+                        : observed.getComponentModelsOrDefault(component, ObservedModels.getDefaultInstance()))
+                .toList();
     }
 
     /** Returns whether {@link #listObservedModels} has recent data of every partition. */

@@ -1,6 +1,4 @@
 package dev.koru.controller.state;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
@@ -19,9 +17,11 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Instantiates the single-model rules per component. The fields of a {@link ControllerState} that {@link ComponentRecord} repeats
@@ -42,13 +42,14 @@ public final class ComponentStates {
     }
 
     /** Selects the component that a user has named, or "main" for null. Throws {@link ApiException} if it does not exist. */
-public static ControllerState selectByName(ControllerState state, @Nullable String displayName) {
-String component = Components.toWireName(Objects.requireNonNullElse(displayName, Components.MAIN));
+    public static ControllerState selectByName(ControllerState state, @Nullable String displayName) {
+        String component = Components.toWireName(Objects.requireNonNullElse(displayName, Components.MAIN));
         if (!listComponents(state).contains(component)) {
             throw ApiException.notFound("component %s does not exist; the components are %s"
                     .formatted(Validation.quote(component), listDisplayNames(state)));
         }
-        return selectComponent(state, component); }
+        return selectComponent(state, component);
+    }
 
     /** Returns {@code state} once for each component, in the order of {@link #listComponents}. */
     public static List<ControllerState> selectEach(ControllerState state) {

@@ -1,7 +1,7 @@
 package dev.koru.controller.state;
-import dev.koru.api.rollout.RolloutApi;
 
 import dev.koru.api.ApiException;
+import dev.koru.api.rollout.RolloutApi;
 import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.DecisionRecord;
@@ -31,8 +31,8 @@ public final class StartValidator {
         for (RolloutRecord active : Rollouts.listSelectedActive(state)) {
             BitSet overlap = Cohorts.intersect(Rollouts.getMemberCohorts(active), targets);
             if (!takeOver && !overlap.isEmpty()) {
-                throw ApiException.conflict(
-                        RolloutApi.OVERLAP_MESSAGE + " '%s' in %d cohorts, such as %s; to wait for it, add --queue; to take them from it, set take_over: true"
+                throw ApiException.conflict(RolloutApi.OVERLAP_MESSAGE
+                        + " '%s' in %d cohorts, such as %s; to wait for it, add --queue; to take them from it, set take_over: true"
                                 .formatted(
                                         active.getName(),
                                         overlap.cardinality(),

@@ -1,21 +1,22 @@
 package dev.koru.controller.api;
-import org.junit.jupiter.api.BeforeEach;
-import dev.koru.api.fleet.Cohort;
-import dev.koru.api.fleet.ComponentQuery;
-import java.util.List;
-import dev.koru.api.rollout.RolloutStatus;
-import dev.koru.api.rollout.RollbackRequest;
-import dev.koru.controller.testing.ControllerCluster;
-import dev.koru.api.rollout.RolloutApi;
-import dev.koru.protocol.wire.DesiredState;
-import org.junit.jupiter.api.Test;
-import dev.koru.protocol.wire.Assignments;
-import dev.koru.api.model.ComponentInfo;
-import dev.koru.api.rollout.RolloutSpec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
+
+import dev.koru.api.fleet.Cohort;
+import dev.koru.api.fleet.ComponentQuery;
+import dev.koru.api.model.ComponentInfo;
+import dev.koru.api.rollout.RollbackRequest;
+import dev.koru.api.rollout.RolloutApi;
+import dev.koru.api.rollout.RolloutSpec;
+import dev.koru.api.rollout.RolloutStatus;
+import dev.koru.controller.testing.ControllerCluster;
+import dev.koru.protocol.wire.Assignments;
+import dev.koru.protocol.wire.DesiredState;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class ComponentApiTest {
     private final ControllerCluster cluster = ControllerCluster.createWithFleet();
@@ -32,7 +33,8 @@ class ComponentApiTest {
         cluster.startRelease();
 
         assertThat(startRollout("grip", "g2").component()).isEqualTo("grasping");
-        assertThatThrownBy(() -> startRollout("next", "g3")).hasMessageStartingWith(RolloutApi.OVERLAP_MESSAGE + " 'grip'");
+        assertThatThrownBy(() -> startRollout("next", "g3"))
+                .hasMessageStartingWith(RolloutApi.OVERLAP_MESSAGE + " 'grip'");
         assertThat(cluster.callForList(api -> api.models().listComponents()))
                 .extracting(ComponentInfo::name, ComponentInfo::activeRollouts, ComponentInfo::knownGoodModels)
                 .containsExactly(
@@ -46,11 +48,14 @@ class ComponentApiTest {
         startRollout("grip", "g2");
         Assignments before = cluster.awaitView().assignments();
 
-        cluster.mutate((api, context) -> api.rollouts().rollBack(context, "grip", new RollbackRequest(List.of(), null)));
+        cluster.mutate(
+                (api, context) -> api.rollouts().rollBack(context, "grip", new RollbackRequest(List.of(), null)));
 
         Assignments after = cluster.awaitView().assignments();
-        assertThat(after.toBuilder().clearComponentAssignments().build()).isEqualTo(before.toBuilder().clearComponentAssignments().build());
-        assertThat(before.getComponentAssignmentsOrThrow("grasping").getStatesList()).anyMatch(DesiredState::hasCandidate);
+        assertThat(after.toBuilder().clearComponentAssignments().build())
+                .isEqualTo(before.toBuilder().clearComponentAssignments().build());
+        assertThat(before.getComponentAssignmentsOrThrow("grasping").getStatesList())
+                .anyMatch(DesiredState::hasCandidate);
         assertThat(after.getComponentAssignmentsOrThrow("grasping").getStatesList())
                 .noneMatch(DesiredState::hasCandidate)
                 .anyMatch(desired -> desired.getRevokedDigestsList().contains(ControllerCluster.getDigest("g2")));
@@ -61,18 +66,23 @@ class ComponentApiTest {
 
     @Test
     void namesTheCauseOfABadComponent() {
-        assertThatThrownBy(() -> registerModel("n1", "Navigation", false)).hasMessageContaining("component must have 1 to 32 lowercase");
-        assertThatThrownBy(() -> registerModel("g2", "navigation", false)).hasMessageContaining("already registered for component 'grasping'");
-        assertThatThrownBy(() -> cluster.call(api -> api.fleet().listCohorts(new ComponentQuery("gasping")))).hasMessageContaining("the components are [main, grasping]");
+        assertThatThrownBy(() -> registerModel("n1", "Navigation", false))
+                .hasMessageContaining("component must have 1 to 32 lowercase");
+        assertThatThrownBy(() -> registerModel("g2", "navigation", false))
+                .hasMessageContaining("already registered for component 'grasping'");
+        assertThatThrownBy(() -> cluster.call(api -> api.fleet().listCohorts(new ComponentQuery("gasping"))))
+                .hasMessageContaining("the components are [main, grasping]");
     }
 
     private void registerModel(String name, String component, boolean baseline) {
         cluster.uploadModel(
-                ControllerCluster.createRegistration(name, baseline, ControllerCluster.AUTHORITY.operator()).withComponent(component),
+                ControllerCluster.createRegistration(name, baseline, ControllerCluster.AUTHORITY.operator())
+                        .withComponent(component),
                 ControllerCluster.createContent(name));
     }
 
     private RolloutStatus startRollout(String name, String model) {
-        return cluster.startRollout(RolloutSpec.of(name, model, List.of(ControllerCluster.FIRST_STAGE, ControllerCluster.LAST_STAGE), 1L));
+        return cluster.startRollout(
+                RolloutSpec.of(name, model, List.of(ControllerCluster.FIRST_STAGE, ControllerCluster.LAST_STAGE), 1L));
     }
 }

@@ -1,21 +1,22 @@
 package dev.koru.controller.state;
-import dev.koru.api.ApiException;
-import org.junit.jupiter.api.Test;
-import java.util.Random;
-import dev.koru.controller.proto.ControllerState;
-import dev.koru.protocol.Components;
-import java.util.function.BiConsumer;
-import dev.koru.protocol.wire.Assignments;
-import java.util.function.Consumer;
-import java.time.Instant;
-import dev.koru.protocol.wire.ModelManifest;
-import java.util.stream.Stream;
-import dev.koru.protocol.wire.RevertOrder;
-import java.util.List;
-import dev.koru.controller.proto.RollBack;
-import dev.koru.controller.proto.Command;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.api.ApiException;
+import dev.koru.controller.proto.Command;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.RollBack;
+import dev.koru.protocol.Components;
+import dev.koru.protocol.wire.Assignments;
+import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.protocol.wire.RevertOrder;
+import java.time.Instant;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** In random histories, each of three components must behave exactly as it does in a cluster that has no other. */
 class ComponentIndependenceTest {
@@ -35,7 +36,8 @@ class ComponentIndependenceTest {
 
         void restoreBackup() {
             lostState = fixture.getState();
-            fixture.setState(Generations.createRecoveredState(backup, Instant.EPOCH, lostState.getStamp().getGeneration() + 1));
+            fixture.setState(Generations.createRecoveredState(
+                    backup, Instant.EPOCH, lostState.getStamp().getGeneration() + 1));
         }
 
         void returnView() {
@@ -65,7 +67,9 @@ class ComponentIndependenceTest {
                                     desired.getKnownGood().getName(),
                                     desired.getCandidate().getName(),
                                     desired.getPrefetch().getName(),
-                                    desired.getFallbacksList().stream().map(ModelManifest::getName).toList(),
+                                    desired.getFallbacksList().stream()
+                                            .map(ModelManifest::getName)
+                                            .toList(),
                                     desired.getRevokedDigestsList(),
                                     desired.getWatched())
                             .toString());
@@ -77,7 +81,9 @@ class ComponentIndependenceTest {
                                     rollout.getRevision(),
                                     Rollouts.getMonitoredCohorts(state, rollout))
                             .toString());
-            return Stream.concat(cohorts, rollouts).map(line -> line.replace(component, "")).toList();
+            return Stream.concat(cohorts, rollouts)
+                    .map(line -> line.replace(component, ""))
+                    .toList();
         }
     }
 
@@ -95,27 +101,34 @@ class ComponentIndependenceTest {
         Random random = new Random(seed);
         Cluster shared = new Cluster();
         for (String component : COMPONENTS.subList(1, COMPONENTS.size())) {
-            Stream.of("v1", "v2", "v3").forEach(name -> shared.fixture.registerModel(component + name, component, name.equals("v1")));
+            Stream.of("v1", "v2", "v3")
+                    .forEach(name -> shared.fixture.registerModel(component + name, component, name.equals("v1")));
         }
         shared.takeBackup();
-        List<Cluster> separate = Stream.generate(Cluster::new).limit(COMPONENTS.size()).toList();
+        List<Cluster> separate =
+                Stream.generate(Cluster::new).limit(COMPONENTS.size()).toList();
         int acceptedCount = 0;
         for (int step = 0; step < STEP_COUNT; step++) {
             String label = "seed " + seed + ", step " + step;
             if (random.nextInt(10) == 0) {
                 Consumer<Cluster> operation = drawClusterOperation(random, step);
                 boolean accepted = shared.tryApply(operation);
-                separate.forEach(cluster -> assertThat(cluster.tryApply(operation)).as(label).isEqualTo(accepted));
+                separate.forEach(cluster ->
+                        assertThat(cluster.tryApply(operation)).as(label).isEqualTo(accepted));
             } else {
                 int index = random.nextInt(COMPONENTS.size());
                 BiConsumer<StateFixture, String> operation = drawComponentOperation(random);
                 boolean accepted = shared.tryApply(cluster -> operation.accept(cluster.fixture, COMPONENTS.get(index)));
-                assertThat(separate.get(index).tryApply(cluster -> operation.accept(cluster.fixture, ""))).as(label).isEqualTo(accepted);
+                assertThat(separate.get(index).tryApply(cluster -> operation.accept(cluster.fixture, "")))
+                        .as(label)
+                        .isEqualTo(accepted);
                 acceptedCount += accepted ? 1 : 0;
             }
             assertThat(shared.fixture.getState().getSelectedComponent()).isEmpty();
             for (int index = 0; index < COMPONENTS.size(); index++) {
-                assertThat(shared.describeComponent(COMPONENTS.get(index))).as(label).isEqualTo(separate.get(index).describeComponent(Components.MAIN));
+                assertThat(shared.describeComponent(COMPONENTS.get(index)))
+                        .as(label)
+                        .isEqualTo(separate.get(index).describeComponent(Components.MAIN));
             }
         }
         return acceptedCount;
@@ -140,8 +153,17 @@ class ComponentIndependenceTest {
             case 1, 2 -> (fixture, prefix) -> fixture.startDrawnRollout(prefix + rollout, prefix + model, flag);
             case 3 -> (fixture, prefix) -> fixture.promoteWatchedModel(prefix + rollout, prefix + model, spec -> spec);
             case 4 -> (fixture, prefix) -> fixture.rollBack(prefix + rollout, cohortId);
-            case 5 -> (fixture, prefix) -> saveOrder(fixture, Commands.createCommand("admin").setRollBack(RollBack.newBuilder().setRollout(prefix + rollout)));
-            case 6 -> (fixture, prefix) -> saveOrder(fixture, Commands.createCommand("admin").setRecallModel(prefix + model).setConfirmed(cohortId == 0));
+            case 5 ->
+                (fixture, prefix) -> saveOrder(
+                        fixture,
+                        Commands.createCommand("admin")
+                                .setRollBack(RollBack.newBuilder().setRollout(prefix + rollout)));
+            case 6 ->
+                (fixture, prefix) -> saveOrder(
+                        fixture,
+                        Commands.createCommand("admin")
+                                .setRecallModel(prefix + model)
+                                .setConfirmed(cohortId == 0));
             case 7, 8 -> (fixture, prefix) -> fixture.setBaseline(prefix + model, 0, 1, 2, 3, 4, 5, 6, 7);
             case 9 -> (fixture, prefix) -> fixture.applyCommand(command -> command.setDeleteModel(prefix + "v3"));
             default -> (fixture, prefix) -> fixture.advanceRollout(prefix + rollout);

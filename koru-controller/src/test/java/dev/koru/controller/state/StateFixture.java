@@ -1,5 +1,4 @@
 package dev.koru.controller.state;
-import dev.koru.protocol.Components;
 
 import com.google.protobuf.ByteString;
 import dev.koru.api.cluster.NodeRole;
@@ -19,6 +18,7 @@ import dev.koru.controller.proto.SetBaseline;
 import dev.koru.controller.proto.StartRollout;
 import dev.koru.controller.proto.StepRollout;
 import dev.koru.controller.proto.StoredSpec;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.FleetChange;
@@ -37,7 +37,7 @@ import java.util.stream.Stream;
 /** Applies commands directly to a state with three nodes, 8 cohorts, the baseline "v1" and the models "v2" and "v3". */
 final class StateFixture {
     private ControllerState state;
-private boolean computesIds;
+    private boolean computesIds;
 
     StateFixture() {
         this(FeatureLevels.MAX_SUPPORTED);
@@ -65,11 +65,16 @@ private boolean computesIds;
     }
 
     /** By default, a rollout's id is its number, which another one can get after a restore. */
-StateFixture withComputedIds() { computesIds = true; return this; }
+    StateFixture withComputedIds() {
+        computesIds = true;
+        return this;
+    }
 
-private long createRolloutId(String name, String model) { return computesIds ? Rollouts.computeId(state, name, model) : state.getRolloutsCount() + 1L; }
+    private long createRolloutId(String name, String model) {
+        return computesIds ? Rollouts.computeId(state, name, model) : state.getRolloutsCount() + 1L;
+    }
 
-ControllerState getState() {
+    ControllerState getState() {
         return state;
     }
 
@@ -108,11 +113,14 @@ ControllerState getState() {
     }
 
     /** The digest of a model is its name in these tests. */
-    void registerModel(String name, boolean baseline) { registerModel(name, Components.MAIN, baseline); }
+    void registerModel(String name, boolean baseline) {
+        registerModel(name, Components.MAIN, baseline);
+    }
 
-void registerModel(String name, String component, boolean baseline) {
+    void registerModel(String name, String component, boolean baseline) {
         applyCommand(command -> command.setRegisterModel(RegisterModel.newBuilder()
-                .setManifest(ModelManifest.newBuilder().setName(name).setDigest(name).setComponent(component))
+                .setManifest(
+                        ModelManifest.newBuilder().setName(name).setDigest(name).setComponent(component))
                 .setBaseline(baseline)));
     }
 
@@ -200,7 +208,9 @@ void registerModel(String name, String component, boolean baseline) {
                 .build();
         List<Integer> targets = Cohorts.toList(Cohorts.intersect(
                 Cohorts.matchCohorts(state.getInventory(), RollbackScope.readSelector(stored.getSelector())),
-                Lineages.findCohorts(ComponentStates.selectByModel(state, model).getLineages(), lineage -> lineage.getPromotionsCount() > 0)));
+                Lineages.findCohorts(
+                        ComponentStates.selectByModel(state, model).getLineages(),
+                        lineage -> lineage.getPromotionsCount() > 0)));
         applyCommand(command -> command.setStartRollout(StartRollout.newBuilder()
                 .setRollout(RolloutRecord.newBuilder()
                         .setId(Rollouts.computeId(state, name, model))

@@ -20,8 +20,8 @@ final class ModelRoutes {
         router.bind(ModelEndpoints.GET_DOWNLOADS, call -> downloads.getDownloads(call.name()));
         router.bindList(ModelEndpoints.LIST_MODELS, call -> models.listModels(call.request()));
         router.bindList(ModelEndpoints.LIST_COMPONENTS, call -> models.listComponents());
-router.bindList(ModelEndpoints.LIST_FILE_MODELS, call -> models.listModelsWithFile(call.name()));
-router.bindList(ModelEndpoints.PREVIEW_BASELINE, call -> models.previewBaseline(call.name(), call.request()));
+        router.bindList(ModelEndpoints.LIST_FILE_MODELS, call -> models.listModelsWithFile(call.name()));
+        router.bindList(ModelEndpoints.PREVIEW_BASELINE, call -> models.previewBaseline(call.name(), call.request()));
         router.bind(ModelEndpoints.LABEL_MODEL, call -> models.labelModel(call.context(), call.name(), call.request()));
         router.bind(
                 ModelEndpoints.DELETE_MODEL, call -> models.deleteModel(call.context(), call.name(), call.request()));
