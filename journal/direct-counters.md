@@ -36,6 +36,8 @@ filters that provisionally.
 - **Late blocks waited behind timely ones** for their counts, for up to 15 s. They have their own queue now, and wait 3 s.
 - **A split counted an event twice** on a controller, for 100 ms, in one of 120 seeds. The parent had scored it from a raw report, and its notice of that
   was not part of the state that the child inherits.
+- **A robot that left its partition** before its last counter was published had those events counted twice, until its next event (`GateCountRun`, seed 20140).
+  The partition now tells the controllers to drop their copies when it removes a robot.
 - **A fixed window per gateway** would let 100 gateways queue 400,000 counters before an order. They now share 32,768.
 
 ## A controller that starts during the outage
@@ -52,6 +54,14 @@ At first it ignored the counters, because it had no stored totals to add them to
 A robot's first counter can hold days of events, so each copy says what its own summary has added, and the controller counts only that.
 An origin treats a provisional cohort as it did an unknown one. The restart costs the scores since the controller's start, once for each partition that
 was silent then. It also ends an open confirmation of gross harm, whose probe then continues as an ordinary one.
+
+## Components
+
+| Option | Verdict |
+|---|---|
+| One model id for each combination of models | Every reader of a model's counts would have to sum the combinations, and a cohort keeps only six models |
+| One set of counts, with the other components' models beside those of `main` | Smaller updates. But a cohort's totals would mix the components' crashes, which then count for the controls of every other rollout |
+| **One set of counts for each component** | The gate's rules need no change. Only the set of `main` follows the activations, so the sets cannot disagree on what a counter adds |
 
 ## Measurements
 

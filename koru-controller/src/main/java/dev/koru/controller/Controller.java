@@ -51,7 +51,7 @@ import dev.koru.controller.service.ReplicaReplacer;
 import dev.koru.controller.state.Generations;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.controller.state.SurvivingState;
-import dev.koru.count.FleetCounts;
+import dev.koru.count.ComponentCounts;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.Environment;
@@ -233,7 +233,7 @@ public final class Controller {
     }
 
     /** See {@link GateRunner#readCounts}. */
-    public <T> CompletableFuture<T> readCounts(Function<FleetCounts, T> reader) {
+    public <T> CompletableFuture<T> readCounts(Function<ComponentCounts, T> reader) {
         return gateRunner.readCounts(reader);
     }
 

@@ -18,6 +18,20 @@ public final class ActivationTracker {
         void onRawEvents(int metricId, int count);
     }
 
+    /**
+     * What the counts in one summary add to their activation.
+     *
+     * @param hasGap whether summaries before that one are missing
+     * @param gapMillis their working time
+     */
+    public record Increase(
+            List<IncidentCounter> knownCounters,
+            List<IncidentCounter> counters,
+            long endMillis,
+            int summaryWorkingMillis,
+            boolean hasGap,
+            long gapMillis) {}
+
     private final FleetCounts fleet;
     private final EventCounter events;
     private final BitSet eventMetricIds = new BitSet();
@@ -63,40 +77,40 @@ public final class ActivationTracker {
                 && sequence >= robot.activationNextSequence;
     }
 
-    /** Adds reports that came without counts, and have been counted, to the activation that they continue. They have no event of its counters. */
-    public void extendActivation(
-            int robotId,
-            long bootId,
-            long modelId,
-            long firstSequence,
-            int reportCount,
-            long endMillis,
-            int workingMillis) {
+    /**
+     * Adds reports that came without counts, and have been counted, to the activation that they continue. They have no event of its
+     * counters. If it returns true, call {@link #addStaleWork}.
+     */
+    public boolean tryExtendActivation(
+            int robotId, long bootId, long firstSequence, int reportCount, int workingMillis) {
         TrackedRobot robot = events.findRobot(robotId);
-        if (robot != null && robot.activationNextSequence == firstSequence && robot.activationBootId == bootId) {
-            robot.activationNextSequence += reportCount;
-            robot.activationWorkingMillis += workingMillis;
-            addLateWork(robot, modelId, events.isStale(robot, endMillis) ? workingMillis : 0);
+        if (robot == null || robot.activationNextSequence != firstSequence || robot.activationBootId != bootId) {
+            return false;
         }
+        robot.activationNextSequence += reportCount;
+        robot.activationWorkingMillis += workingMillis;
+        return true;
+    }
+
+    /** Adds the working time of an activation's summary, if that is too old to count by itself. */
+    public void addStaleWork(int robotId, long modelId, long endMillis, int workingMillis) {
+        TrackedRobot robot = events.getRobot(robotId);
+        addLateWork(robot, modelId, events.isStale(robot, endMillis) ? workingMillis : 0);
     }
 
     /**
-     * Counts the events from {@link #findFirstNewReport} on, and the working time of the missing summaries. Then add the summary
-     * that carried {@code counts}, and call {@link #finishSummary}.
+     * Advances the robot's activation to {@code counts}, and returns what these add from {@link #findFirstNewReport} on.
      *
-     * @param summaryReportCount the reports of that summary
+     * @param summaryReportCount the reports of the summary that carried {@code counts}
      * @param summaryWorkingMillis the working time of that summary
-     * @return the working time of the missing summaries, in milliseconds
      */
-    public long addCounts(
+    public Increase acceptCounts(
             int robotId,
             long bootId,
-            long modelId,
             ActivationCounts counts,
             long endMillis,
             int summaryReportCount,
-            int summaryWorkingMillis,
-            RawEventListener listener) {
+            int summaryWorkingMillis) {
         TrackedRobot robot = events.getRobot(robotId);
         boolean continues = continuesActivation(robot, bootId, counts);
         long knownReportCount = continues ? robot.activationNextSequence - robot.activationFirstSequence : 0;
@@ -109,33 +123,44 @@ public final class ActivationTracker {
                                 - (continues ? robot.activationWorkingMillis : 0))
                 : 0;
         robot.setActivation(bootId, counts);
-        boolean stale = events.isStale(robot, endMillis);
-        addLateWork(robot, modelId, gapMillis + (stale ? summaryWorkingMillis : 0));
         List<IncidentCounter> known = counts.getCountersCount() == 0
                 ? List.of()
                 : events.storedCounters.getCounters(robotId, bootId, counts.getFirstReportSequence());
-        boolean changed = false;
         for (IncidentCounter counter : counts.getCountersList()) {
+            if (counter.getRawCount()
+                    > CounterIncrease.findCounter(known, counter.getMetricId()).getRawCount()) {
+                events.storedCounters.setCounters(robotId, bootId, counts);
+                break;
+            }
+        }
+        return new Increase(known, counts.getCountersList(), endMillis, summaryWorkingMillis, hasGap, gapMillis);
+    }
+
+    /**
+     * Counts the events of {@code added}, and the working time of the missing summaries. Then add the summary that carried the
+     * counts, and call {@link #finishSummary}. The counters of all components get the same result of {@link #acceptCounts}.
+     */
+    public void addCounts(int robotId, long modelId, Increase added, RawEventListener listener) {
+        TrackedRobot robot = events.getRobot(robotId);
+        boolean stale = events.isStale(robot, added.endMillis());
+        addLateWork(robot, modelId, added.gapMillis() + (stale ? added.summaryWorkingMillis() : 0));
+        for (IncidentCounter counter : added.counters()) {
             int metricId = counter.getMetricId();
-            CounterIncrease increase = CounterIncrease.between(CounterIncrease.findCounter(known, metricId), counter);
+            CounterIncrease increase =
+                    CounterIncrease.between(CounterIncrease.findCounter(added.knownCounters(), metricId), counter);
             if (increase.rawCount() == 0) {
                 continue;
             }
-            changed = true;
             listener.onRawEvents(metricId, increase.rawCount());
-            long occurredMillis = endMillis - counter.getAgeMillis();
+            long occurredMillis = added.endMillis() - counter.getAgeMillis();
             // The attempts of missing and stale summaries do not count, so their failures would raise the ratio.
-            if ((hasGap || stale) && failureMetricIds.get(metricId)) {
+            if ((added.hasGap() || stale) && failureMetricIds.get(metricId)) {
                 robot.cohort.counts.addStaleEvents(metricId, modelId, increase.rawCount(), occurredMillis);
             } else {
-                addIncrease(robot, metricId, modelId, increase, occurredMillis, hasGap);
+                addIncrease(robot, metricId, modelId, increase, occurredMillis, added.hasGap());
             }
         }
-        if (changed) {
-            events.storedCounters.setCounters(robotId, bootId, counts);
-        }
-        addedCounters = counts.getCountersList();
-        return gapMillis;
+        addedCounters = added.counters();
     }
 
     /** Returns whether {@link #addCounts} has added the current summary's events of {@code metricId}. */

@@ -292,6 +292,11 @@ public final class PartitionCounter {
         return counts.version;
     }
 
+    /** Gives every later change a version above {@code version}, so that one number can serve several counters. */
+    public void raiseVersion(long version) {
+        counts.version = Math.max(counts.version, version);
+    }
+
     /** Returns what changed since {@link #getVersion} returned {@code sinceVersion}; everything if that is 0. */
     public CountUpdate createUpdate(long sinceVersion) {
         return events.createUpdate(sinceVersion, false);

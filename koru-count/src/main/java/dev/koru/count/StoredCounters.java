@@ -74,7 +74,19 @@ final class StoredCounters {
         }
     }
 
+    /** A controller may not have read the last counters of a removed robot, so it is told that their reports have been counted. */
     void retainRobots(IntPredicate filter) {
+        for (Entry entry : entriesByRobotId.values()) {
+            RobotCounters counters = entry.counters();
+            if (!filter.test(counters.getRobotId())) {
+                addScoredReports(
+                        counters.getRobotId(),
+                        counters.getBootId(),
+                        counters.getCounts().getFirstReportSequence()
+                                + counters.getCounts().getReportCount()
+                                - 1);
+            }
+        }
         entriesByRobotId.keySet().removeIf(robotId -> !filter.test(robotId));
         countersByVersion.values().removeIf(counters -> !filter.test(counters.getRobotId()));
     }

@@ -126,6 +126,17 @@ class CounterMergerTest implements CountListener {
     }
 
     @Test
+    void eventOfARobotThatLeavesBeforeItsCounterIsPublishedCountsOnce() {
+        controller.addCounters(addEvents(0, 1, true), 0);
+        storeCounters(0);
+
+        partition.configure(List.of(new CountedCohort(0, MODEL_ID, List.of(1))), List.of());
+        deliverUpdates();
+
+        assertThat(List.of(cohort.getRawCount(TAKEOVER), announcedRawCount)).containsOnly(1L);
+    }
+
+    @Test
     void countersWaitUntilThePartitionHasPublishedTheirCohort() {
         FleetCounts restarted = new FleetCounts();
         restarted.addCounters(addEvents(0, 7, true), 0);
@@ -231,18 +242,13 @@ class CounterMergerTest implements CountListener {
 
     private void storeCounters(int robotId) {
         partition.advanceTime(nowMillis);
-        partition
-                .getActivations()
-                .addCounts(
-                        robotId,
-                        BOOT_ID,
-                        MODEL_ID,
-                        robots[robotId].getCounts(),
-                        nowMillis,
-                        1,
-                        0,
-                        (metricId, count) -> {});
-        partition.getActivations().finishSummary();
+        ActivationTracker activations = partition.getActivations();
+        activations.addCounts(
+                robotId,
+                MODEL_ID,
+                activations.acceptCounts(robotId, BOOT_ID, robots[robotId].getCounts(), nowMillis, 1, 0),
+                (metricId, count) -> {});
+        activations.finishSummary();
     }
 
     /** With {@code failover}, the updates in transit are lost, and a replica that has read a snapshot begins a new stream. */

@@ -8,6 +8,7 @@ import dev.koru.protocol.report.FrameDecoder;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.ActivationCounts;
+import dev.koru.protocol.wire.ComponentModel;
 import dev.koru.protocol.wire.IncidentCounter;
 import dev.koru.protocol.wire.MetricDebounce;
 import dev.koru.protocol.wire.ReportBlock;
@@ -27,6 +28,7 @@ final class CounterForwarder implements FrameDecoder.CohortResolver {
 
     // The robot's state in its latest summary with counts.
     private long modelId;
+    private List<ComponentModel> componentModels = List.of();
     private boolean working;
     private long reportingUntilMillis = Long.MIN_VALUE;
 
@@ -62,6 +64,7 @@ final class CounterForwarder implements FrameDecoder.CohortResolver {
                     && !ActivationLimits.endsActivation(summary)
                     && isCurrent(summary)) {
                 modelId = summary.getModelId();
+                componentModels = summary.getAttribution().getComponentModelsList();
                 working = summary.getWorkingMillis() > 0;
                 reportingUntilMillis = nowMillis + PartitionCounter.SILENCE_TIMEOUT_MILLIS;
                 if (ActivationLimits.hasNewEvents(summary)) {
@@ -108,6 +111,10 @@ final class CounterForwarder implements FrameDecoder.CohortResolver {
     void addToGauges(GaugeWriter gauges, Set<Integer> partitionIds, long nowMillis) {
         if (nowMillis < reportingUntilMillis && partitionIds.contains(getPartitionId())) {
             gauges.addRobot(session.getPlacement().cohortId(), modelId, working);
+            for (ComponentModel model : componentModels) {
+                gauges.getComponent(model.getComponent())
+                        .addRobot(session.getPlacement().cohortId(), model.getModelId(), working);
+            }
         }
     }
 
@@ -135,7 +142,8 @@ final class CounterForwarder implements FrameDecoder.CohortResolver {
                         summary.hasCohortNumber()
                                 ? summary.getCohortNumber() - 1
                                 : session.getPlacement().cohortId())
-                .setModelId(summary.getModelId());
+                .setModelId(summary.getModelId())
+                .addAllComponentModels(summary.getAttribution().getComponentModelsList());
         ActivationCounts.Builder counts = counters.getCountsBuilder()
                 .setFirstReportSequence(summary.getActivationCounts().getFirstReportSequence());
         for (IncidentCounter counter : summary.getActivationCounts().getCountersList()) {
@@ -150,13 +158,16 @@ final class CounterForwarder implements FrameDecoder.CohortResolver {
     /** Below feature level 7, the partitions read only the summaries' own counts and model ids. */
     private static ReportFrame removeUnsupportedFields(ReportFrame frame) {
         if (frame.getSummariesList().stream()
-                        .noneMatch(summary -> summary.hasActivationCounts() || summary.hasAttribution())
+                        .noneMatch(summary -> summary.hasActivationCounts()
+                                || summary.hasAttribution()
+                                || !summary.getComponent().isEmpty())
                 && frame.getBlocksList().stream().noneMatch(ReportBlock::hasAttribution)) {
             return frame;
         }
         ReportFrame.Builder supported = frame.toBuilder().clearSummaries();
         frame.getSummariesList().stream()
-                .filter(summary -> !ActivationLimits.endsActivation(summary))
+                .filter(summary -> !ActivationLimits.endsActivation(summary)
+                        && summary.getComponent().isEmpty())
                 .forEach(summary -> supported.addSummaries(
                         summary.toBuilder().clearActivationCounts().clearAttribution()));
         supported.getBlocksBuilderList().forEach(ReportBlock.Builder::clearAttribution);

@@ -70,8 +70,10 @@ final class FrameValidator {
                 summary.getSerializedSize()
                         - summary.getMetricNames().size()
                         - metrics.length
+                        - summary.getAttribution().getSerializedSize()
                         - summary.getActivationCounts().getSerializedSize(),
                 MAX_HEADER_BYTES);
+        ActivationLimits.validateAttribution(summary.getAttribution());
         MetricSummaryReader.validateMetrics(
                 metrics, 0, metrics.length, MetricNames.countNames(summary.getMetricNames()));
         checkRange("first_report_sequence", summary.getFirstReportSequence(), MAX_SEQUENCE);
@@ -99,8 +101,10 @@ final class FrameValidator {
                 block.getSerializedSize()
                         - block.getReports().size()
                         - block.getMetricNames().size()
+                        - block.getAttribution().getSerializedSize()
                         - block.getSiteName().size(),
                 MAX_HEADER_BYTES);
+        ActivationLimits.validateAttribution(block.getAttribution());
         checkRange("site_name size", block.getSiteName().size(), MAX_SITE_NAME_BYTES);
         checkSequence(block.getFirstSequence());
         checkRange("site_id", block.getSiteId(), Integer.MAX_VALUE);

@@ -3,6 +3,7 @@ package dev.koru.gateway;
 import dev.koru.protocol.wire.RobotGauges;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Counts robots by cohort and model. */
 final class GaugeWriter {
@@ -11,6 +12,12 @@ final class GaugeWriter {
     private final RobotGauges.Builder gauges = RobotGauges.newBuilder();
     private final Map<RowKey, Integer> rowIndexes = new HashMap<>();
     private final Map<Long, Integer> modelIndexes = new HashMap<>();
+    private final Map<String, GaugeWriter> components = new TreeMap<>();
+
+    /** Returns the writer for the models of a component other than "main". */
+    GaugeWriter getComponent(String component) {
+        return components.computeIfAbsent(component, absent -> new GaugeWriter());
+    }
 
     void addRobot(int cohortId, long modelId, boolean working) {
         int row = rowIndexes.computeIfAbsent(new RowKey(cohortId, modelId), this::addRow);
@@ -19,6 +26,8 @@ final class GaugeWriter {
     }
 
     RobotGauges.Builder getGauges() {
+        components.forEach((name, writer) ->
+                gauges.putComponentGauges(name, writer.getGauges().build()));
         return gauges;
     }
 

@@ -2,6 +2,7 @@ package dev.koru.agent.report;
 
 import dev.koru.count.Debounce;
 import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.report.ActivationLimits;
 import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.MetricSummaryReader;
 import dev.koru.protocol.wire.Acknowledgement;
@@ -98,7 +99,7 @@ public final class ActivationCounter {
     void addSummary(Summary.Builder summary, long endMillis) {
         boolean counts = supported
                 && !countersById.isEmpty()
-                && !summary.getAttribution().getAmbiguous()
+                && !ActivationLimits.hasAmbiguousModel(summary.getAttribution())
                 && eventLoop.getTimeMillis() < offlineDeadlineMillis;
         if (!counts || !continuesActivation(summary)) {
             endActivation();

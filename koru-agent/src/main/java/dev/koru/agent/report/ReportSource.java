@@ -1,5 +1,6 @@
 package dev.koru.agent.report;
 
+import dev.koru.protocol.Components;
 import dev.koru.protocol.wire.Attribution;
 import java.util.Map;
 import java.util.TreeMap;
@@ -8,10 +9,10 @@ import java.util.TreeMap;
 public record ReportSource(long modelId, Attribution attribution) {
     /** Returns the source of reports that count for several components. {@code sources} has each one's own, by its wire name. */
     public static ReportSource combine(Map<String, ReportSource> sources) {
-        ReportSource main = sources.getOrDefault("", ofModel(0));
+        ReportSource main = sources.getOrDefault(Components.MAIN, ofModel(0));
         Attribution.Builder combined = main.attribution.toBuilder();
         new TreeMap<>(sources)
-                .tailMap("", false)
+                .tailMap(Components.MAIN, false)
                 .forEach((component, source) -> combined.addComponentModelsBuilder()
                         .setComponent(component)
                         .setModelId(source.modelId)

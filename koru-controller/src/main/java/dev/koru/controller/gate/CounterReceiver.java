@@ -5,6 +5,7 @@ import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.count.CohortCounts;
 import dev.koru.gate.state.Conditions;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.CounterBatch;
 import dev.koru.protocol.wire.CounterReceipt;
@@ -62,14 +63,13 @@ final class CounterReceiver {
         if (batch.getGeneration() != state.getStamp().getGeneration()) {
             return receipt.build();
         }
-        inputs.counts().advanceTime(inputs.clock().getTimeMillis());
+        inputs.counts().forEach(counts -> counts.advanceTime(inputs.clock().getTimeMillis()));
         FleetTable fleet = state.getInventory().getTable();
         long transitMillis = gateLoop.getTimeMillis() - sentTimeMillis;
         for (RobotCounters counters : batch.getCountersList()) {
             if (counters.getRobotId() < fleet.getRobotNamesCount()
-                    && counters.getCohortId() < fleet.getCohortsCount()
-                    && mayJudge(counters.getModelId())) {
-                inputs.counts().addCounters(counters, transitMillis);
+                    && counters.getCohortId() < fleet.getCohortsCount()) {
+                inputs.counts().addCounters(counters, transitMillis, this::mayJudge);
                 addDebounces(receipt, counters);
             }
         }
@@ -85,10 +85,9 @@ final class CounterReceiver {
             nextGaugeMillis = gateLoop.getTimeMillis() + GAUGE_PERIOD_MILLIS;
             delayedPartitionIds = listPartitionsOlderThan(GAUGE_REQUEST_AGE_MILLIS);
             stalePartitionIds = listPartitionsOlderThan(Conditions.MAX_DATA_AGE_MILLIS);
-            inputs.counts().advanceTime(inputs.clock().getTimeMillis());
-            inputs.counts()
-                    .setDelayedPartitions(
-                            Set.copyOf(listPartitionsOlderThan(GAUGE_USE_AGE_MILLIS)), this::isInSilentPartition);
+            inputs.counts().forEach(counts -> counts.advanceTime(inputs.clock().getTimeMillis()));
+            Set<Integer> gaugedIds = Set.copyOf(listPartitionsOlderThan(GAUGE_USE_AGE_MILLIS));
+            inputs.counts().forEach(counts -> counts.setDelayedPartitions(gaugedIds, this::isInSilentPartition));
         }
     }
 
@@ -112,7 +111,7 @@ final class CounterReceiver {
     }
 
     private void addDebounces(CounterReceipt.Builder receipt, RobotCounters counters) {
-        CohortCounts cohort = inputs.counts().getCohort(counters.getCohortId());
+        CohortCounts cohort = inputs.counts().getCounts(Components.MAIN).getCohort(counters.getCohortId());
         for (IncidentCounter counter : counters.getCounts().getCountersList()) {
             if (counter.getAgeMillis() > 0 || !cohort.isPublished()) {
                 continue;

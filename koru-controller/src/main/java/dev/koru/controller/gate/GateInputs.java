@@ -1,6 +1,6 @@
 package dev.koru.controller.gate;
 
-import dev.koru.count.FleetCounts;
+import dev.koru.count.ComponentCounts;
 import dev.koru.runtime.Environment;
 import java.util.random.RandomGenerator;
 
@@ -11,5 +11,5 @@ record GateInputs(
         AlarmDelegation delegation,
         GateClock clock,
         RandomGenerator random,
-        FleetCounts counts,
+        ComponentCounts counts,
         PartitionTracker partitions) {}

@@ -12,7 +12,7 @@ import dev.koru.controller.proto.StepRollout;
 import dev.koru.controller.replica.Replica;
 import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.Rollouts;
-import dev.koru.count.FleetCounts;
+import dev.koru.count.ComponentCounts;
 import dev.koru.count.proto.CountUpdate;
 import dev.koru.protocol.wire.CounterBatch;
 import dev.koru.protocol.wire.CounterReceipt;
@@ -73,7 +73,7 @@ public final class GateRunner {
                 new AlarmDelegation(replica, gateLoop, this::adoptState),
                 new GateClock(environment, gateLoop),
                 environment.createRandom(),
-                new FleetCounts(),
+                new ComponentCounts(),
                 new PartitionTracker(gateLoop));
         counterReceiver = new CounterReceiver(inputs, gateLoop);
         readPartitions = new ReadPartitions(gateLoop);
@@ -112,7 +112,7 @@ public final class GateRunner {
     }
 
     /** Applies {@code reader} to the counts that the gates read, on their event loop. Thread-safe. */
-    public <T> CompletableFuture<T> readCounts(Function<FleetCounts, T> reader) {
+    public <T> CompletableFuture<T> readCounts(Function<ComponentCounts, T> reader) {
         return CompletableFuture.supplyAsync(() -> reader.apply(inputs.counts()), gateLoop);
     }
 
@@ -211,10 +211,10 @@ public final class GateRunner {
             if (reopensGates) {
                 closeGates();
             }
-            inputs.counts().setGeneration(update.getPartitionId(), update.getGeneration());
             inputs.counts()
                     .applyUpdate(
                             update.getPartitionId(),
+                            update.getGeneration(),
                             counts,
                             inputs.clock().getTimeMillis(),
                             gateLoop.getTimeMillis() - sentTimeMillis);
@@ -237,10 +237,12 @@ public final class GateRunner {
 
     /** Returns whether the gates have been closed. */
     private boolean applyCorrection(long correctionMillis) {
-        inputs.counts().setSkippedMillis(inputs.clock().getSkippedMillis());
-        inputs.counts().setUnverifiedMillis(inputs.clock().getUnverifiedMillis());
+        inputs.counts().forEach(counts -> {
+            counts.setSkippedMillis(inputs.clock().getSkippedMillis());
+            counts.setUnverifiedMillis(inputs.clock().getUnverifiedMillis());
+        });
         if (correctionMillis != 0) {
-            inputs.counts().shiftClock(correctionMillis);
+            inputs.counts().forEach(counts -> counts.shiftClock(correctionMillis));
             closeGates();
         }
         return correctionMillis != 0;

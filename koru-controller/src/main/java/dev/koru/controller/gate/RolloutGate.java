@@ -189,7 +189,7 @@ final class RolloutGate implements AutoCloseable {
         plan = rollout.getGatePlan();
         Gate created = new Gate(
                 StoredFormat.parseMessage("gate plan", GatePlan.parser(), rollout.getGatePlan()),
-                inputs.counts(),
+                inputs.counts().getCounts(rollout.getModel().getComponent()),
                 inputs.clock().getTimeMillis());
         created.setAdvanceListener(inputs.delegation()::beginStageStart);
         return created;

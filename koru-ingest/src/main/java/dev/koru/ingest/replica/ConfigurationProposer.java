@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -184,6 +185,8 @@ final class ConfigurationProposer {
                 .setRetentionDays(selectRetentionDays(view, applied))
                 .setInventory(inventory)
                 .setIssuedMetricIdCount(countIssuedMetricIds(view, applied))
+                .addAllComponents(new TreeSet<>(
+                        view.assignments().getComponentAssignmentsMap().keySet()))
                 .addAllRepeatedRollouts(view.rollouts().getRepeatedRolloutsList())
                 .addAllMetrics(view.settings().getMetricsList());
         for (PartitionInventory.Cohort cohort : inventory.getCohortsList()) {

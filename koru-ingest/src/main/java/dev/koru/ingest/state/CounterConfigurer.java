@@ -20,7 +20,10 @@ final class CounterConfigurer {
     private CounterConfigurer() {}
 
     static void configureCounter(
-            PartitionCounter counter, PartitionConfiguration previous, PartitionConfiguration next) {
+            PartitionCounter counter,
+            PartitionConfiguration previous,
+            PartitionConfiguration next,
+            boolean recordsHistory) {
         Set<Integer> reassignedIds =
                 previous.getStamp().getGeneration() == next.getStamp().getGeneration()
                         ? Set.of()
@@ -28,16 +31,16 @@ final class CounterConfigurer {
         if (!reassignedIds.isEmpty()) {
             // Removing these cohorts first keeps their history from passing to the new owners of their ids.
             counter.configure(
-                    listCohorts(previous).stream()
+                    listCohorts(previous, recordsHistory).stream()
                             .filter(cohort -> !reassignedIds.contains(cohort.id()))
                             .toList(),
                     previous.getMetricsList());
         }
-        counter.configure(listCohorts(next), next.getMetricsList());
+        counter.configure(listCohorts(next, recordsHistory), next.getMetricsList());
         counter.setCriticalMetrics(next.getCriticalMetricsList());
     }
 
-    private static List<CountedCohort> listCohorts(PartitionConfiguration configuration) {
+    private static List<CountedCohort> listCohorts(PartitionConfiguration configuration, boolean recordsHistory) {
         PartitionInventory inventory = configuration.getInventory();
         Map<Integer, List<Integer>> robotIdsByCohort = new HashMap<>();
         for (int index = 0; index < inventory.getRobotIdsCount(); index++) {
@@ -50,7 +53,7 @@ final class CounterConfigurer {
             int cohortId = inventory.getCohorts(index).getId();
             cohorts.add(new CountedCohort(
                     cohortId,
-                    getKnownGoodModelId(configuration, index),
+                    recordsHistory ? getKnownGoodModelId(configuration, index) : UNKNOWN_MODEL_ID,
                     robotIdsByCohort.getOrDefault(cohortId, List.of())));
         }
         return cohorts;

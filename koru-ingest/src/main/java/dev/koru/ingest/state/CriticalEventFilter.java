@@ -6,19 +6,22 @@ import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.MetricTag;
 import dev.koru.protocol.report.ReportCursor;
+import dev.koru.protocol.wire.Attribution;
 import dev.koru.protocol.wire.CriticalMetric;
 import java.util.BitSet;
 import java.util.Map;
 
-/** Finds the raw reports of one model that have a critical event of a monitored rollout. */
+/** Finds the raw reports of one source that have a critical event of a monitored rollout. */
 final class CriticalEventFilter {
     private final BitSet metricIds = new BitSet(0);
     private final Map<String, Integer> metricIdsByName;
 
-    CriticalEventFilter(PartitionState state, long modelId) {
+    CriticalEventFilter(PartitionState state, long modelId, Attribution attribution) {
         metricIdsByName = state.incidentMetricIds;
         for (CriticalMetric metric : state.configuration.getCriticalMetricsList()) {
-            if (metric.getModelId() == modelId) {
+            if (metric.getModelId() == modelId
+                    || attribution.getComponentModelsList().stream()
+                            .anyMatch(model -> model.getModelId() == metric.getModelId())) {
                 metricIds.set(metric.getMetricId());
             }
         }

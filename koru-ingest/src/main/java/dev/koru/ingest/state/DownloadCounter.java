@@ -17,8 +17,8 @@ final class DownloadCounter {
         this.gateways = gateways;
     }
 
-    void addRobot(RobotState robot) {
-        RobotStatus status = robot.getStatus();
+    void addRobot(RobotState robot, String component) {
+        RobotStatus status = robot.getStatus(component);
         if (status == null || robot.cohortId == RobotState.NO_COHORT) {
             return;
         }

@@ -8,17 +8,31 @@ import dev.koru.protocol.report.MetricSummaryReader;
 import dev.koru.protocol.wire.ActivationCounts;
 import dev.koru.protocol.wire.Attribution;
 import dev.koru.protocol.wire.CohortDeparture;
+import dev.koru.protocol.wire.ComponentModel;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
 
-/** Passes summaries and their named metrics to the gate's counter, and records their raw events. */
+/** Passes summaries and their named metrics to the counter of each component, and records their raw events. */
 final class EvidenceRecorder implements MetricSummaryReader.Listener {
     private static final int NO_METRIC = -1;
 
+    /** One component for which the latest summary counts. */
+    private static final class Target {
+        ComponentCounters.Component component;
+        long modelId;
+        Attribution attribution = Attribution.getDefaultInstance();
+
+        Target(ComponentCounters.Component component) {
+            this.component = component;
+        }
+    }
+
+    /** That of "main", which resolves the metrics and keeps the activations for all. */
     private final PartitionCounter counter;
+
     private final PartitionState state;
     private final int[][] handlesByNames;
     private final int[][] incidentMetricIdsByNames;
@@ -26,7 +40,8 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
     // The latest summary.
     private int slot;
     private int robotId;
-    private long modelId;
+    private final Target[] targets;
+    private int targetCount;
     private Attribution attribution = Attribution.getDefaultInstance();
     private int namesIndex;
     private boolean hasEvents;
@@ -43,6 +58,7 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
     EvidenceRecorder(PartitionState state, List<MetricNames> nameLists) {
         counter = state.counter;
         this.state = state;
+        targets = state.components.listAll().stream().map(Target::new).toArray(Target[]::new);
         handlesByNames = resolveNames(nameLists, counter::findHandle);
         incidentMetricIdsByNames =
                 resolveNames(nameLists, name -> state.incidentMetricIds.getOrDefault(name, NO_METRIC));
@@ -59,8 +75,10 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
         namedCohortId = cohortNumber - 1;
         slot = newSlot;
         robotId = newRobotId;
-        modelId = newModelId;
         attribution = newAttribution;
+        targetCount = 0;
+        addTarget(state.components.getMain(), newModelId, newAttribution);
+        addComponentTargets();
         namesIndex = newNamesIndex;
         otherCohortId = RobotState.NO_COHORT;
         hasEvents = false;
@@ -70,17 +88,47 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
         return otherCohortId != RobotState.NO_COHORT;
     }
 
-    /** See {@link ActivationTracker#addCounts}. */
-    void addCounts(long bootId, ActivationCounts counts, long endMillis, int reportCount, int workingMillis) {
-        state.tally.addWork(counter.getActivations()
-                .addCounts(
-                        robotId, bootId, modelId, counts, endMillis, reportCount, workingMillis, this::recordEvents));
+    /** Declares the summary a signal, which counts only for the component that its attribution names, or else for "main". */
+    void selectSignallingComponent() {
+        if (attribution.getComponentModelsCount() > 0) {
+            targetCount = 0;
+            addComponentTargets();
+        }
     }
 
-    /** See {@link ActivationTracker#extendActivation}. */
+    /** See {@link ActivationTracker#addCounts}. */
+    void addCounts(long bootId, ActivationCounts counts, long endMillis, int reportCount, int workingMillis) {
+        ActivationTracker.Increase increase =
+                counter.getActivations().acceptCounts(robotId, bootId, counts, endMillis, reportCount, workingMillis);
+        state.tally.addWork(increase.gapMillis());
+        for (int index = 0; index < targetCount; index++) {
+            int targetIndex = index;
+            getCounter(index)
+                    .getActivations()
+                    .addCounts(
+                            robotId,
+                            targets[index].modelId,
+                            increase,
+                            (metricId, count) -> recordEvents(targetIndex, metricId, count));
+        }
+    }
+
+    /** See {@link ActivationTracker#finishSummary}. */
+    void finishSummary() {
+        for (int index = 0; index < targetCount; index++) {
+            getCounter(index).getActivations().finishSummary();
+        }
+    }
+
+    /** See {@link ActivationTracker#tryExtendActivation}. */
     void extendActivation(long bootId, long firstSequence, int reportCount, long endMillis, int workingMillis) {
-        counter.getActivations()
-                .extendActivation(robotId, bootId, modelId, firstSequence, reportCount, endMillis, workingMillis);
+        if (counter.getActivations().tryExtendActivation(robotId, bootId, firstSequence, reportCount, workingMillis)) {
+            for (int index = 0; index < targetCount; index++) {
+                getCounter(index)
+                        .getActivations()
+                        .addStaleWork(robotId, targets[index].modelId, endMillis, workingMillis);
+            }
+        }
     }
 
     /** Returns whether the source has had an event. */
@@ -125,35 +173,40 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
             int pickFailureCount,
             int pickAttemptCount,
             int flags) {
-        if (otherCohortId == RobotState.NO_COHORT
-                && !counter.addSummary(
-                        robotId,
-                        modelId,
-                        endMillis,
-                        intervalMillis,
-                        workingMillis,
-                        takeoverCount,
-                        stuckCount,
-                        safetyStopCount,
-                        pickFailureCount,
-                        pickAttemptCount,
-                        flags | (attribution.getAmbiguous() ? PartitionCounter.AMBIGUOUS : 0))) {
-            // The robot has left the partition, and its gateway has not learned of that.
-            selectCohortAt(endMillis);
-        } else if (otherCohortId != RobotState.NO_COHORT && namedCohortId != RobotState.NO_COHORT) {
-            // The robot is not silent while only one of it and the partition knows of a move.
-            counter.addSummary(
-                    robotId,
-                    modelId,
-                    endMillis,
-                    intervalMillis,
-                    workingMillis,
-                    0,
-                    0,
-                    0,
-                    0,
-                    0,
-                    flags | PartitionCounter.AMBIGUOUS);
+        for (int index = 0; index < targetCount; index++) {
+            Target target = targets[index];
+            if (!hasOtherCohort()
+                    && !getCounter(index)
+                            .addSummary(
+                                    robotId,
+                                    target.modelId,
+                                    endMillis,
+                                    intervalMillis,
+                                    workingMillis,
+                                    takeoverCount,
+                                    stuckCount,
+                                    safetyStopCount,
+                                    pickFailureCount,
+                                    pickAttemptCount,
+                                    flags | (target.attribution.getAmbiguous() ? PartitionCounter.AMBIGUOUS : 0))) {
+                // The robot has left the partition, and its gateway has not learned of that.
+                selectCohortAt(endMillis);
+            } else if (hasOtherCohort() && namedCohortId != RobotState.NO_COHORT) {
+                // The robot is not silent while only one of it and the partition knows of a move.
+                getCounter(index)
+                        .addSummary(
+                                robotId,
+                                target.modelId,
+                                endMillis,
+                                intervalMillis,
+                                workingMillis,
+                                0,
+                                0,
+                                0,
+                                0,
+                                0,
+                                flags | PartitionCounter.AMBIGUOUS);
+            }
         }
         state.tally.addWork(workingMillis);
         recordEvents(BuiltInMetrics.TAKEOVER, takeoverCount);
@@ -174,8 +227,8 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
 
     @Override
     public void onCounter(int nameIndex, int count) {
-        if (otherCohortId == RobotState.NO_COHORT) {
-            counter.addCounter(handlesByNames[namesIndex][nameIndex], count);
+        for (int index = 0; index < targetCount && !hasOtherCohort(); index++) {
+            getCounter(index).addCounter(handlesByNames[namesIndex][nameIndex], count);
         }
         if (isIncident(nameIndex)) {
             recordEvents(incidentMetricIdsByNames[namesIndex][nameIndex], count);
@@ -184,28 +237,59 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
 
     @Override
     public void onValues(int nameIndex, int count, double maximum, double sample) {
-        if (otherCohortId == RobotState.NO_COHORT) {
-            counter.addValues(handlesByNames[namesIndex][nameIndex], count, maximum, sample);
+        for (int index = 0; index < targetCount && !hasOtherCohort(); index++) {
+            getCounter(index).addValues(handlesByNames[namesIndex][nameIndex], count, maximum, sample);
         }
     }
 
+    private PartitionCounter getCounter(int targetIndex) {
+        return targets[targetIndex].component.counter();
+    }
+
+    private void addComponentTargets() {
+        for (int index = 0; index < attribution.getComponentModelsCount() && targetCount < targets.length; index++) {
+            ComponentModel model = attribution.getComponentModels(index);
+            ComponentCounters.Component component = state.components.findComponent(model.getComponent());
+            if (component != null) {
+                addTarget(component, model.getModelId(), model.getAttribution());
+            }
+        }
+    }
+
+    private void addTarget(ComponentCounters.Component component, long modelId, Attribution modelAttribution) {
+        Target target = targets[targetCount++];
+        target.component = component;
+        target.modelId = modelId;
+        target.attribution = modelAttribution;
+    }
+
     private void recordEvents(int metricId, int count) {
-        if (count == 0 || counter.getActivations().hasAddedEvents(metricId)) {
-            return;
+        if (count != 0 && !counter.getActivations().hasAddedEvents(metricId)) {
+            for (int index = 0; index < targetCount; index++) {
+                recordEvents(index, metricId, count);
+            }
         }
+    }
+
+    private void recordEvents(int targetIndex, int metricId, int count) {
+        Target target = targets[targetIndex];
         hasEvents = true;
-        state.recordEvents(slot, modelId, metricId, count);
-        if (otherCohortId != RobotState.NO_COHORT) {
-            long countedModelId = attribution.getAmbiguous() ? PartitionCounter.NO_MODEL_ID : modelId;
-            counter.addStaleEvents(otherCohortId, metricId, otherEndMillis, countedModelId, count);
+        if (count > 0) {
+            target.component.robotIncidents().addEvents(slot, target.modelId, metricId, count);
+            state.tally.addEvents(metricId, targetIndex == 0 ? count : 0);
         }
-        if (attribution.getCandidateRolloutId() != 0) {
-            counter.addRolloutEvents(
-                    hasOtherCohort() ? otherCohortId : state.robots.getRobot(slot).cohortId,
-                    modelId,
-                    attribution,
-                    metricId,
-                    count);
+        if (hasOtherCohort()) {
+            long countedModelId = target.attribution.getAmbiguous() ? PartitionCounter.NO_MODEL_ID : target.modelId;
+            getCounter(targetIndex).addStaleEvents(otherCohortId, metricId, otherEndMillis, countedModelId, count);
+        }
+        if (target.attribution.getCandidateRolloutId() != 0) {
+            getCounter(targetIndex)
+                    .addRolloutEvents(
+                            hasOtherCohort() ? otherCohortId : state.robots.getRobot(slot).cohortId,
+                            target.modelId,
+                            target.attribution,
+                            metricId,
+                            count);
         }
     }
 

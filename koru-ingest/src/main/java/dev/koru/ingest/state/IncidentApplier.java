@@ -34,7 +34,8 @@ final class IncidentApplier {
             return ApplyResult.createEmpty(problem.get());
         }
         List<IncidentPosting.Incident> added = state.incidentKeys.addIncidents(posting.getIncidentsList());
-        state.counter.setSharedPostingDelay(!state.supports(PartitionFeature.SCHEDULED_POSTED_INCIDENTS));
+        state.components.forEachCounter(
+                counter -> counter.setSharedPostingDelay(!state.supports(PartitionFeature.SCHEDULED_POSTED_INCIDENTS)));
         added.forEach(incident -> countIncident(state, incident));
         return new ApplyResult(
                 "",
@@ -106,6 +107,23 @@ final class IncidentApplier {
                         .isPresent();
     }
 
+    private static void addToComponent(
+            ComponentCounters.Component component,
+            RobotState robot,
+            IncidentPosting.Incident incident,
+            long occurredMillis,
+            long modelId) {
+        if (incident.hasFormerCohortId()) {
+            component
+                    .counter()
+                    .addFormerIncident(
+                            incident.getFormerCohortId(), robot.id, incident.getMetricId(), occurredMillis, modelId);
+        } else {
+            component.counter().addIncident(robot.id, incident.getMetricId(), occurredMillis, modelId, 1);
+        }
+        component.robotIncidents().addEvents(robot.slot, modelId, incident.getMetricId(), 1);
+    }
+
     /** An incident from before the robot's first contact has no model, so the gate does not count it. */
     private static void countIncident(PartitionState state, IncidentPosting.Incident incident) {
         RobotState robot = state.robots.findOrAddRobot(incident.getRobotName());
@@ -119,14 +137,16 @@ final class IncidentApplier {
                 .or(() -> Optional.of(incident.getFallbackModelId()).filter(modelId -> incident.hasFallbackModelId()));
         long occurredMillis = state.clockMillis - ageMillis;
         knownModelId.ifPresent(modelId -> {
-            if (incident.hasFormerCohortId()) {
-                state.counter.addFormerIncident(
-                        incident.getFormerCohortId(), robot.id, incident.getMetricId(), occurredMillis, modelId);
-            } else {
-                state.counter.addIncident(robot.id, incident.getMetricId(), occurredMillis, modelId, 1);
-            }
-            state.recordEvents(slot, modelId, incident.getMetricId(), 1);
+            addToComponent(state.components.getMain(), robot, incident, occurredMillis, modelId);
+            state.tally.addEvents(incident.getMetricId(), 1);
         });
+        for (ComponentCounters.Component other : state.components.listOthers()) {
+            robot.getTimeline(other.name())
+                    .findChangeBefore(
+                            incident.getEpochMillis(),
+                            modelId -> getPriority(state, robot.getStatus(other.name()), modelId))
+                    .ifPresent(change -> addToComponent(other, robot, incident, occurredMillis, change.getModelId()));
+        }
         SiteCounter.selectSite(state, slot, state.getSiteName(incident.getSiteId()));
         MetricKey key = new MetricKey(incident.getMetricName(), true);
         state.metricTotals.addReadings(slot, state.metricTotals.useSeries(key, state.epochMillis), 1, 1);

@@ -50,17 +50,17 @@ public final class PartitionQueries {
 
     /** See {@link PartitionCounter#getVersion}. */
     public long getCountVersion() {
-        return state.counter.getVersion();
+        return state.components.getVersion();
     }
 
     /** See {@link PartitionCounter#createUpdate}. */
     public CountUpdate createCountUpdate(long sinceVersion) {
-        return state.counter.createUpdate(sinceVersion);
+        return state.components.createUpdate(counter -> counter.createUpdate(sinceVersion));
     }
 
     /** See {@link PartitionCounter#createCompleteUpdate}. */
     public CountUpdate createCompleteCountUpdate(long sinceVersion) {
-        return state.counter.createCompleteUpdate(sinceVersion);
+        return state.components.createUpdate(counter -> counter.createCompleteUpdate(sinceVersion));
     }
 
     /** Any thread may call the result. */

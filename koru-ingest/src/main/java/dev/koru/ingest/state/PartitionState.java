@@ -7,6 +7,7 @@ import dev.koru.consensus.SnapshotWriter;
 import dev.koru.count.PartitionCounter;
 import dev.koru.ingest.migration.PartitionFeature;
 import dev.koru.ingest.proto.CohortPeriod;
+import dev.koru.ingest.proto.ComponentSnapshot;
 import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.proto.PartitionInventory;
@@ -59,12 +60,15 @@ final class PartitionState {
 
     final MetricTotals metricTotals;
     final GatewayWatermarks gateways;
+
+    /** That of the component "main". */
     final PartitionCounter counter;
+
     final IncidentKeys incidentKeys;
     final SplitState splits;
     final DeferredBlocks deferredBlocks;
     EventTally tally = new EventTally();
-    RobotIncidents robotIncidents = new RobotIncidents();
+    ComponentCounters components;
 
     /** The ids of the defined metrics that count events, by name. */
     Map<String, Integer> incidentMetricIds = Map.of();
@@ -105,6 +109,7 @@ final class PartitionState {
         metricTotals = new MetricTotals(snapshot);
         robots = new RobotTable(rows, this::supports);
         this.counter = counter;
+        components = new ComponentCounters(counter, new RobotIncidents());
         this.openSegment = openSegment;
         gateways = new GatewayWatermarks(snapshot);
         configuration = snapshot.getConfiguration();
@@ -137,9 +142,10 @@ final class PartitionState {
                 state.configuration.getInventory(), state.createDepartureTime().build());
         state.indexMetrics();
         if (snapshot.getFeatureLevel() == FeatureLevels.FIRST) {
-            CounterConfigurer.configureCounter(state.counter, state.configuration, state.configuration);
+            state.components.configure(state.configuration, state.configuration, state.clockMillis);
         } else {
-            state.robotIncidents = RobotIncidents.readFrom(messages);
+            state.components = new ComponentCounters(state.counter, RobotIncidents.readFrom(messages));
+            state.components.restoreOthers(snapshot.getComponentsList());
         }
         return state;
     }
@@ -181,13 +187,14 @@ final class PartitionState {
         deferredBlocks.writeTo(builder);
         MessageLite counterSnapshot = counter.createSnapshot();
         Consumer<PartitionSnapshot.Builder> keyWriter = incidentKeys.captureKeys();
-        RobotIncidents incidents = robotIncidents.createCopy();
+        RobotIncidents incidents = components.getMain().robotIncidents().createCopy();
+        BlockingWorker.Task<List<ComponentSnapshot>> otherComponents = components.captureOthers();
         BlockingWorker.Task<PartitionSnapshot> splitFields = splits.captureState();
         return output -> {
             PartitionSnapshot.Builder header =
                     builder.clone().mergeFrom(splitFields.call()).setCounter(counterSnapshot.toByteString());
             keyWriter.andThen(totalsWriter).accept(header);
-            header.addAllUnwrittenSegments(pendingWrites.call());
+            header.addAllUnwrittenSegments(pendingWrites.call()).addAllComponents(otherComponents.call());
             CodedOutputStream messages = CodedOutputStream.newInstance(output, 64 * 1024);
             messages.writeMessageNoTag(header.build());
             rows.writeTo(messages, header.getFeatureLevel());
@@ -243,7 +250,7 @@ final class PartitionState {
         SiteCounter.assignLastSite(this, robot);
         if (robot.cohortId == RobotState.NO_COHORT && robot.getStatus() == null) {
             // A split has released the robot, and left a copy of its events.
-            robotIncidents.clearRobot(robot.slot);
+            clearIncidents(robot);
         }
     }
 
@@ -294,9 +301,11 @@ final class PartitionState {
             retainDepartures(unchangedIds);
         }
         configuration = merged.build();
-        robotIncidents.separateRollouts(previous, configuration, robots);
+        components
+                .listAll()
+                .forEach(component -> component.robotIncidents().separateRollouts(previous, configuration, robots));
         indexMetrics();
-        CounterConfigurer.configureCounter(counter, previous, configuration);
+        components.configure(previous, configuration, clockMillis);
         return ApplyResult.APPLIED;
     }
 
@@ -450,15 +459,11 @@ final class PartitionState {
         return hasSite(siteId) ? configuration.getInventory().getSiteNames(siteId) : "";
     }
 
-    /** Counts raw events for operators. The gate has its own counts. */
-    void recordEvents(int slot, long modelId, int metricId, int count) {
-        if (count > 0) {
-            robotIncidents.addEvents(slot, modelId, metricId, count);
-            tally.addEvents(metricId, count);
-        }
+    void clearIncidents(RobotState robot) {
+        components.listAll().forEach(component -> component.robotIncidents().clearRobot(robot.slot));
     }
 
     void maskSilence() {
-        counter.maskSilence(clockMillis + SILENCE_MASK_MILLIS);
+        components.forEachCounter(each -> each.maskSilence(clockMillis + SILENCE_MASK_MILLIS));
     }
 }

@@ -140,8 +140,10 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
         }
         state.clockMillis = clockMillis;
         state.term = position.term();
-        state.counter.setLateCounting(state.supportsLateCounts());
-        state.counter.advanceTime(clockMillis);
+        state.components.forEachCounter(counter -> {
+            counter.setLateCounting(state.supportsLateCounts());
+            counter.advanceTime(clockMillis);
+        });
         if (state.gateways.removeSilentGateways(clockMillis) || stalled) {
             state.maskSilence();
         }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies one report batch: stores and counts the reports whose sequence numbers are new, and flags the late ones. */
@@ -58,8 +59,8 @@ final class ReportApplier {
         namesNumbers =
                 metricNames.stream().mapToInt(state.openSegment::getNamesNumber).toArray();
         readings = new ReadingSummer(state.metricTotals, metricNames, state.epochMillis);
-        criticalFilters = batch.getModelIdsList().stream()
-                .map(modelId -> new CriticalEventFilter(state, modelId))
+        criticalFilters = IntStream.range(0, attributions.length)
+                .mapToObj(index -> new CriticalEventFilter(state, batch.getModelIds(index), attributions[index]))
                 .toList();
         robotRows = state.robots.rows;
         reports = rows.payload();

@@ -37,7 +37,7 @@ final class RobotFilter {
     List<RobotState> selectRobots(List<RobotState> group) {
         RobotState first = group.get(0);
         if ((query.hasConnected() && query.getConnected() != first.isConnected(state.gateways))
-                || !matchesStatus(first.getStatus())
+                || !matchesStatus(first.getStatus(query.getComponent()))
                 || (query.getUnconfirmedRollbacksCount() > 0 && !hasUnconfirmedRollback(first))) {
             return List.of();
         }
@@ -47,6 +47,13 @@ final class RobotFilter {
         return group.stream()
                 .filter(robot -> !excludedRobotIds.contains(robot.id) && isSilent(robot))
                 .toList();
+    }
+
+    /** Returns how many robots of {@code group} the query does not exclude by id. */
+    int countIncludedRobots(List<RobotState> group) {
+        return (int) group.stream()
+                .filter(robot -> !excludedRobotIds.contains(robot.id))
+                .count();
     }
 
     private boolean matchesStatus(@Nullable RobotStatus status) {
@@ -62,8 +69,10 @@ final class RobotFilter {
 
     private boolean hasUnconfirmedRollback(RobotState robot) {
         return Stream.concat(Stream.ofNullable(rollbacksByCohort.get(robot.cohortId)), generalRollbacks.stream())
-                .anyMatch(rollback -> isUnconfirmed(rollback, robot.getStatus())
-                        || robot.listConcurrentStatuses().stream().anyMatch(status -> isUnconfirmed(rollback, status)));
+                .anyMatch(rollback -> isUnconfirmed(rollback, robot.getStatus(query.getComponent()))
+                        || robot.listConcurrentStatuses().stream()
+                                .anyMatch(status -> isUnconfirmed(
+                                        rollback, RobotState.selectComponent(status, query.getComponent()))));
     }
 
     private boolean isSilent(RobotState robot) {

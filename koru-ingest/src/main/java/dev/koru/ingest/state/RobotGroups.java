@@ -19,13 +19,21 @@ import org.jspecify.annotations.Nullable;
 final class RobotGroups {
     private final Map<Integer, Cohort> cohorts = new TreeMap<>();
 
-    /** {@code ownId} separates a robot whose state has more parts than these. */
+    /**
+     * @param components null if the agent runs only "main"
+     * @param ownId separates a robot whose state has more parts than these
+     */
     private record Key(
             boolean connected,
-            long modelId,
-            int condition,
-            @Nullable Stamp confirmedStamp,
+            @Nullable StatusKey main,
+            @Nullable Map<String, StatusKey> components,
             int ownId) {}
+
+    private record StatusKey(long modelId, int condition, Stamp confirmedStamp) {
+        StatusKey(RobotStatus status) {
+            this(status.getRunningModelId(), status.getConditionValue(), status.getConfirmedStamp());
+        }
+    }
 
     private static final class Cohort {
         final List<RobotState> robots = new ArrayList<>();
@@ -78,13 +86,16 @@ final class RobotGroups {
     private static Key createKey(RobotState robot, GatewayWatermarks gateways) {
         RobotStatus status = robot.getStatus();
         int ownId = robot.listConcurrentStatuses().isEmpty() ? -1 : robot.id;
-        return status == null
-                ? new Key(robot.isConnected(gateways), 0, 0, null, ownId)
-                : new Key(
-                        robot.isConnected(gateways),
-                        status.getRunningModelId(),
-                        status.getConditionValue(),
-                        status.getConfirmedStamp(),
-                        ownId);
+        return new Key(
+                robot.isConnected(gateways),
+                status == null ? null : new StatusKey(status),
+                status == null || !status.getSupportsComponents()
+                        ? null
+                        : status.getComponentStatusesCount() == 0
+                                ? Map.of()
+                                : status.getComponentStatusesMap().entrySet().stream()
+                                        .collect(Collectors.toMap(
+                                                Map.Entry::getKey, entry -> new StatusKey(entry.getValue()))),
+                ownId);
     }
 }

@@ -4,6 +4,7 @@ import dev.koru.ingest.proto.CohortPeriod;
 import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.SiteTotals;
 import dev.koru.ingest.segment.CohortResolver;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.RobotConditions;
 import dev.koru.protocol.wire.CohortDeparture;
@@ -128,12 +129,17 @@ public final class RobotQueries {
         HealthReport.checkRange("limit", query.getLimit(), MAX_PAGE_SIZE);
         RobotFilter filter = new RobotFilter(query, state);
         int matchCount = 0;
+        int unsupportedCount = 0;
         List<RobotState> matches = new ArrayList<>();
         DownloadCounter downloads = new DownloadCounter(query.getDownloadModelId(), state.gateways);
         for (List<RobotState> group : selectGroups(query)) {
+            if (!group.get(0).supportsComponent(query.getComponent())) {
+                unsupportedCount += filter.countIncludedRobots(group);
+                continue;
+            }
             List<RobotState> selected = filter.selectRobots(group);
             if (query.hasDownloadModelId()) {
-                selected.forEach(downloads::addRobot);
+                selected.forEach(robot -> downloads.addRobot(robot, query.getComponent()));
             }
             matchCount += selected.size();
             if (query.getLimit() > 0) {
@@ -141,8 +147,10 @@ public final class RobotQueries {
             }
         }
         matches.sort(Comparator.comparingInt(robot -> robot.id));
-        RobotStatusPage.Builder page =
-                RobotStatusPage.newBuilder().setMatchCount(matchCount).addAllDownloads(downloads.listCohorts());
+        RobotStatusPage.Builder page = RobotStatusPage.newBuilder()
+                .setMatchCount(matchCount)
+                .setUnsupportedRobotCount(unsupportedCount)
+                .addAllDownloads(downloads.listCohorts());
         fillPage(
                         matches,
                         query.getStartRobotId(),
@@ -187,23 +195,40 @@ public final class RobotQueries {
     private WorstRobots.Robot.Builder countEvents(RobotState robot, WorstRobotsQuery query) {
         return WorstRobots.Robot.newBuilder()
                 .setRobotId(robot.id)
-                .setEventCount(state.robotIncidents.getEventCount(robot.slot, query.getModelId(), query.getMetricId()));
+                .setEventCount(state.components.listAll().stream()
+                        .mapToInt(component -> component
+                                .robotIncidents()
+                                .getEventCount(robot.slot, query.getModelId(), query.getMetricId()))
+                        .max()
+                        .orElseThrow());
     }
 
     public ObservedModels countObservedModels() {
-        ObservedModels.Builder models = ObservedModels.newBuilder();
-        for (int cohortId : state.robots.getGroups().getCohortIds()) {
-            Map<Long, ObservedModels.Count.Builder> counts = new LinkedHashMap<>();
-            state.robots.getGroups().listGroups(cohortId, state.gateways).forEach(group -> countGroup(group, counts));
-            counts.forEach((modelId, count) ->
-                    models.addCounts(count.setCohortId(cohortId).setModelId(modelId)));
-        }
+        ObservedModels.Builder models = countObservedModels(Components.MAIN);
+        state.configuration
+                .getComponentsList()
+                .forEach(component -> models.putComponentModels(
+                        component, countObservedModels(component).build()));
         return models.build();
     }
 
-    private void countGroup(List<RobotState> group, Map<Long, ObservedModels.Count.Builder> counts) {
-        RobotStatus status = group.get(0).getStatus();
-        if (status == null) {
+    private ObservedModels.Builder countObservedModels(String component) {
+        ObservedModels.Builder models = ObservedModels.newBuilder();
+        for (int cohortId : state.robots.getGroups().getCohortIds()) {
+            Map<Long, ObservedModels.Count.Builder> counts = new LinkedHashMap<>();
+            state.robots
+                    .getGroups()
+                    .listGroups(cohortId, state.gateways)
+                    .forEach(group -> countGroup(group, component, counts));
+            counts.forEach((modelId, count) ->
+                    models.addCounts(count.setCohortId(cohortId).setModelId(modelId)));
+        }
+        return models;
+    }
+
+    private void countGroup(List<RobotState> group, String component, Map<Long, ObservedModels.Count.Builder> counts) {
+        RobotStatus status = group.get(0).getStatus(component);
+        if (status == null || !group.get(0).supportsComponent(component)) {
             return;
         }
         ObservedModels.Count.Builder count =
@@ -261,12 +286,15 @@ public final class RobotQueries {
                 .setCohortId(robot.cohortId)
                 .setDuplicated(!robot.listConcurrentStatuses().isEmpty())
                 .addAllModelChanges(
-                        query.getIncludeModelChanges() ? robot.getTimeline().listChanges() : List.of())
+                        query.getIncludeModelChanges()
+                                ? robot.getTimeline(query.getComponent()).listChanges()
+                                : List.of())
                 .setConnected(robot.isConnected(state.gateways));
         if (query.getIncludeSpooledModels()) {
-            row.addAllLastEvidenceEpochSeconds(robot.getTimeline().listLastEvidenceSeconds());
+            row.addAllLastEvidenceEpochSeconds(
+                    robot.getTimeline(query.getComponent()).listLastEvidenceSeconds());
         }
-        Optional.ofNullable(robot.getStatus()).ifPresent(row::setStatus);
+        Optional.ofNullable(robot.getStatus(query.getComponent())).ifPresent(row::setStatus);
         robot.getLastSeenMillis().ifPresent(millis -> row.setLastSeenAgeMillis(state.clockMillis - millis));
         return row.build();
     }

@@ -6,13 +6,16 @@ import dev.koru.ingest.proto.CohortPeriod;
 import dev.koru.ingest.proto.RobotSnapshot;
 import dev.koru.ingest.proto.SiteTotals;
 import dev.koru.ingest.state.RobotRows.Field;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.wire.CohortDeparture;
 import dev.koru.protocol.wire.PartitionTotals;
 import dev.koru.protocol.wire.RobotStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -80,6 +83,9 @@ final class RobotState {
     /** Excludes the {@link OpenReportPeriod}. */
     private ModelTimeline timeline = ModelTimeline.EMPTY;
 
+    /** By component, without "main". Sorted, unless it is empty. */
+    private Map<String, ModelTimeline> componentTimelines = Map.of();
+
     private @Nullable BootState currentBoot;
     private int rangeCount;
 
@@ -93,6 +99,9 @@ final class RobotState {
     void restoreSnapshot(RobotSnapshot snapshot) {
         archive = new BootArchive(snapshot.getArchivedBoots());
         timeline = new ModelTimeline(snapshot.getModelChanges());
+        snapshot.getComponentTimelinesList()
+                .forEach(saved ->
+                        setComponentTimeline(saved.getComponent(), new ModelTimeline(saved.getModelChanges())));
         hasOtherSites = snapshot.getHasOtherSites();
         departures = snapshot.getDeparturesList();
         countedSiteName = snapshot.hasCountedSiteName() ? snapshot.getCountedSiteName() : null;
@@ -124,7 +133,21 @@ final class RobotState {
         return OpenReportPeriod.isOpen(rows, slot) ? timeline.withRuns(this::addOpenPeriod) : timeline;
     }
 
-    /** Replaces the result of {@link #getTimeline}. */
+    ModelTimeline getTimeline(String component) {
+        return component.equals(Components.MAIN)
+                ? getTimeline()
+                : componentTimelines.getOrDefault(component, ModelTimeline.EMPTY);
+    }
+
+    /** {@code component} must not be "main". */
+    void setComponentTimeline(String component, ModelTimeline newTimeline) {
+        if (componentTimelines.isEmpty()) {
+            componentTimelines = new TreeMap<>();
+        }
+        componentTimelines.put(component, newTimeline);
+    }
+
+    /** Replaces the result of {@link #getTimeline()}. */
     void setTimeline(ModelTimeline newTimeline) {
         timeline = newTimeline;
         OpenReportPeriod.clearPeriod(rows, slot);
@@ -335,6 +358,7 @@ final class RobotState {
         saveCurrentBoot();
         currentBoot = null;
         timeline = ModelTimeline.EMPTY;
+        componentTimelines = Map.of();
         OpenReportPeriod.clearPeriod(rows, slot);
         boots.forEach(boot -> boot.status = null);
         rows.set(slot, Field.CONNECTION, RobotRows.NEVER_CONNECTED);
@@ -366,6 +390,24 @@ final class RobotState {
     @Nullable
     RobotStatus getStatus() {
         return currentBoot == null ? null : currentBoot.status;
+    }
+
+    /** Returns the part of the status that concerns {@code component}. */
+    @Nullable
+    RobotStatus getStatus(String component) {
+        RobotStatus status = getStatus();
+        return status == null ? null : selectComponent(status, component);
+    }
+
+    /** Returns false if the robot's agent is known to run only "main". */
+    boolean supportsComponent(String component) {
+        RobotStatus status = getStatus();
+        return component.equals(Components.MAIN) || status == null || status.getSupportsComponents();
+    }
+
+    /** A status that predates {@code component} has confirmed nothing for it. */
+    static RobotStatus selectComponent(RobotStatus status, String component) {
+        return Components.findStatus(status, component).orElse(RobotStatus.getDefaultInstance());
     }
 
     /** Returns the statuses of other agents that report under this robot's name. */
@@ -422,6 +464,8 @@ final class RobotState {
         if (countedSiteName != null) {
             snapshot.setCountedSiteName(countedSiteName);
         }
+        componentTimelines.forEach((component, changes) ->
+                snapshot.addComponentTimelinesBuilder().setComponent(component).setModelChanges(changes.encoded()));
         boots.forEach(boot -> snapshot.addBoots(boot.toSnapshot()));
         return snapshot.build();
     }

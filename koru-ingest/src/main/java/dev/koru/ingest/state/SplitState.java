@@ -150,7 +150,7 @@ public final class SplitState {
             if (!isOwnSite.test(siteIdsByCohort.getOrDefault(robot.cohortId, lastSiteId))) {
                 state.robots.releaseRobot(robot);
                 if (state.supports(PartitionFeature.RELEASED_ROBOT_CLEANUP)) {
-                    state.robotIncidents.clearRobot(robot.slot);
+                    state.clearIncidents(robot);
                 }
             }
             inventory.addRobotCohortIds(robot.cohortId);

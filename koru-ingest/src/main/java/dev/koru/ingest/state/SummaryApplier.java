@@ -76,8 +76,10 @@ final class SummaryApplier {
                 batch.getGatewayBootId(),
                 slots.length == 0 ? sealMillis : getArrivalMillis(slots.length - 1),
                 state.clockMillis);
-        state.counter.setDeferredSilence(state.supports(PartitionFeature.DEFERRED_SILENCE));
-        state.counter.advanceWatermark(state.gateways.getWatermarkMillis());
+        state.components.forEachCounter(counter -> {
+            counter.setDeferredSilence(state.supports(PartitionFeature.DEFERRED_SILENCE));
+            counter.advanceWatermark(state.gateways.getWatermarkMillis());
+        });
         return new ApplyResult("", refusedRobotIds, acceptedCount, lateCount, duplicateCount, waitMillis);
     }
 
@@ -223,6 +225,12 @@ final class SummaryApplier {
                         robot.cohortId,
                         state.supports(PartitionFeature.OVERTAKEN_STATUSES)));
             }
+            ComponentTimelines.addStatus(
+                    state,
+                    robot,
+                    bootId,
+                    change.getStatus(),
+                    getArrivalMillis(row) - Integer.toUnsignedLong(change.getStatusDelayMillis()));
             boot.status = change.getStatus();
         }
         if (isLatestFrame) {
@@ -268,6 +276,9 @@ final class SummaryApplier {
                 attributions[columns.getInt(row, SummaryColumn.MODEL_INDEX)],
                 columns.getInt(row, SummaryColumn.METRIC_NAMES_INDEX),
                 getCohortNumber(row));
+        if (getCounterFlags(row) != 0) {
+            recorder.selectSignallingComponent();
+        }
         // The time keeps the robot's departures out of the CPU cache. A flag concerns the robot's present cohort.
         if ((getCohortNumber(row) != 0 || state.toEpochMillis(endMillis) < state.robots.getLastDepartureEpochMillis())
                 && getCounterFlags(row) == 0) {
@@ -309,7 +320,7 @@ final class SummaryApplier {
             if (reportCount > 0) {
                 scoreSummary(row, endMillis);
             }
-            activations.finishSummary();
+            recorder.finishSummary();
         } else if (reportCount == 0) {
             recordUnmatchedSummary(row, bootId, isFirstOfBoot);
         } else {

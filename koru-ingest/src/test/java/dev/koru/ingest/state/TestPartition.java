@@ -42,6 +42,9 @@ final class TestPartition implements SegmentSink {
     int featureLevel = FeatureLevels.MAX_SUPPORTED;
     List<UnwrittenSegment> unwrittenSegments = List.of();
 
+    /** For the next configuration. */
+    List<String> components = List.of();
+
     private final List<SegmentRows> segments = new ArrayList<>();
 
     TestPartition() {
@@ -78,6 +81,7 @@ final class TestPartition implements SegmentSink {
         PartitionConfiguration.Builder configuration = PartitionConfiguration.newBuilder()
                 .setStamp(Stamp.newBuilder().setGeneration(generation))
                 .setRetentionDays(30)
+                .addAllComponents(components)
                 .addMetrics(TestFleet.COLLISION)
                 .addMetrics(TestFleet.CYCLE_TIME);
         PartitionInventory.Builder inventory = configuration

@@ -3,7 +3,9 @@ package dev.koru.protocol.report;
 import static dev.koru.protocol.report.HealthReport.checkRange;
 
 import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.wire.ActivationCounts;
+import dev.koru.protocol.wire.Attribution;
 import dev.koru.protocol.wire.IncidentCounter;
 import dev.koru.protocol.wire.Summary;
 
@@ -58,6 +60,32 @@ public final class ActivationLimits {
             checkRange("added_debounced_count", counter.getAddedDebouncedCount(), counter.getDebouncedCount());
             checkRange("a counter's age_millis", counter.getAgeMillis(), Integer.MAX_VALUE);
         }
+    }
+
+    /** Throws {@link IllegalArgumentException} if {@code attribution} is invalid. */
+    public static void validateAttribution(Attribution attribution) {
+        int componentCount = attribution.getComponentModelsCount();
+        checkRange("the number of component_models", componentCount, RobotLimits.MAX_COMPONENTS - 1L);
+        checkRange("attribution size", attribution.getSerializedSize(), MAX_PART_BYTES * (1 + 2L * componentCount));
+        String previousName = Components.MAIN;
+        for (int index = 0; index < componentCount; index++) {
+            String name = attribution.getComponentModels(index).getComponent();
+            if (name.compareTo(previousName) <= 0) {
+                throw new IllegalArgumentException(
+                        "component_models has '" + name + "' after '" + previousName + "', expected ascending names");
+            }
+            previousName = name;
+        }
+    }
+
+    /** Returns whether the model of any component is ambiguous. Such reports belong to no activation. */
+    public static boolean hasAmbiguousModel(Attribution attribution) {
+        for (int index = 0; index < attribution.getComponentModelsCount(); index++) {
+            if (attribution.getComponentModels(index).getAttribution().getAmbiguous()) {
+                return true;
+            }
+        }
+        return attribution.getAmbiguous();
     }
 
     /** Returns whether {@code summary} covers reports, and has changed a counter. */

@@ -1,6 +1,8 @@
 package dev.koru.protocol.report;
 
 import com.google.protobuf.ByteString;
+import dev.koru.protocol.wire.Attribution;
+import dev.koru.protocol.wire.ComponentModel;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.Summary;
 import dev.koru.protocol.wire.SummaryBatch;
@@ -86,6 +88,20 @@ public final class SummaryBatchWriter extends BatchWriter {
         }
     }
 
+    /** The signal of another component than "main" has only that one in its attribution. */
+    private int getModelIndex(Summary summary) {
+        if (summary.getComponent().isEmpty()) {
+            return getModelIndex(summary.getModelId(), summary.getAttribution());
+        }
+        return getModelIndex(
+                0,
+                Attribution.newBuilder()
+                        .addComponentModels(ComponentModel.newBuilder()
+                                .setComponent(summary.getComponent())
+                                .setModelId(summary.getModelId()))
+                        .build());
+    }
+
     private void addRow(int robotId, long bootId, int waitMillis, Summary summary, int flags) {
         if (summary.getCohortNumber() != 0) {
             while (batch.getCohortNumbersCount() < columns.getRowCount()) {
@@ -98,7 +114,7 @@ public final class SummaryBatchWriter extends BatchWriter {
                 .set(SummaryColumn.BOOT_ID, bootId)
                 .set(SummaryColumn.WAIT_MILLIS, waitMillis)
                 .set(SummaryColumn.SEQUENCE, summary.getSequence())
-                .set(SummaryColumn.MODEL_INDEX, getModelIndex(summary.getModelId(), summary.getAttribution()))
+                .set(SummaryColumn.MODEL_INDEX, getModelIndex(summary))
                 .set(SummaryColumn.AGE_MILLIS, summary.getAgeMillis())
                 .set(SummaryColumn.WORKING_MILLIS, summary.getWorkingMillis())
                 .set(SummaryColumn.PICK_ATTEMPT_COUNT, summary.getPickAttemptCount())

@@ -9,6 +9,7 @@ import dev.koru.consensus.LogOptions;
 import dev.koru.controller.Controller;
 import dev.koru.count.FleetCounts;
 import dev.koru.ingest.IngestOptions;
+import dev.koru.protocol.Components;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
@@ -135,9 +136,13 @@ final class VirtualNode {
 
     /** Applies {@code reader} to the counts of the controller's gates. The future stays incomplete unless that controller runs. */
     <T> CompletableFuture<T> readCounts(Function<FleetCounts, T> reader) {
+        return readCounts(Components.MAIN, reader);
+    }
+
+    <T> CompletableFuture<T> readCounts(String component, Function<FleetCounts, T> reader) {
         return process == null || process.controller == null || !machine.isRunning()
                 ? new CompletableFuture<>()
-                : process.controller.readCounts(reader);
+                : process.controller.readCounts(counts -> reader.apply(counts.getCounts(component)));
     }
 
     private void supervise() {
