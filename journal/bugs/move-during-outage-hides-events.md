@@ -24,4 +24,8 @@
 **Fix.** The gateway translates the robot's stable cohort id. The partition counts the events for that cohort, and refuses the row until it has the cohort.
 For an agent of `9eedafde`, the gateway names the present cohort of reports up to 2 s old. Its older ones still depend on the inference.
 
+**A second bug.** Seed 20102 then counted six summaries twice. A restarted gateway's view lacked both a split and the robot's new cohort. It sent the summaries without
+a cohort to the parent, which counted them for the robot's former one, and the robot sent them to the child as well. Such a gateway now names a cohort that every partition refuses.
+An agent of `9eedafde` names none, so its summaries can still count twice in that case.
+
 **Tests.** `ArrivingRobotTest` has eight orders of moves and reports, for each of the three forms of a report. `GateCountRun` now compares every cohort.

@@ -47,7 +47,8 @@ final class CounterForwarder implements FrameDecoder.CohortResolver {
         return isSupported()
                 ? shard.getView()
                         .getCohortIds()
-                        .resolveCohort(session.getPlacement(), cohortNumber, stableSiteId, ageMillis)
+                        .resolveCohort(
+                                session.getPlacement(), cohortNumber, stableSiteId, ageMillis, session.isViewCurrent())
                 : 0;
     }
 

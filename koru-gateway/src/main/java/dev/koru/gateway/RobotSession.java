@@ -102,6 +102,11 @@ final class RobotSession {
         connection.close();
     }
 
+    /** Returns false while the gateway's view is known to be behind the robot's. */
+    boolean isViewCurrent() {
+        return awaitedStamp == null;
+    }
+
     boolean isStandby() {
         return standby;
     }
