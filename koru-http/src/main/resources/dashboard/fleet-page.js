@@ -1,7 +1,7 @@
-/** @import {LiveRobotPage, RobotCounts} from "api-types" */
+/** @import {ComponentInfo, LiveRobotPage, RobotCounts} from "api-types" */
 import { fetchForView } from "./api.js";
 import { createElement, createTable, getElement, getInput, setContent } from "./dom.js";
-import { formatCohort, formatCount, formatQuantity } from "./format.js";
+import { formatCohort, formatCount, formatQuantity, toComponentParameter } from "./format.js";
 import { pollNamedSubject } from "./poller.js";
 import { createRobotTable } from "./robot-page.js";
 import { createLink, formatRoute } from "./routes.js";
@@ -13,9 +13,21 @@ getElement("robot-search").onsubmit = (event) => {
 
 /**
  * Shows all sites or the cohorts of one, and the robots of that selection or of one cohort.
- * @param {AbortSignal} signal
+ * @param {AbortSignal} pageSignal
  */
-export function openFleetPage(signal, site = "", cohortId = "") {
+export function openFleetPage(pageSignal, site = "", cohortId = "") {
+  const selection = new AbortController();
+  const signal = AbortSignal.any([pageSignal, selection.signal]);
+  const component = toComponentParameter(getInput("fleet-component").value);
+  getElement("fleet-component").onchange = () => {
+    selection.abort();
+    openFleetPage(pageSignal, site, cohortId);
+  };
+  // The other requests of this page report an outage, and an older controller has no components.
+  fetchForView("components", signal).then(
+    ({ items }) => renderComponents(items),
+    () => {},
+  );
   setContent("fleet-title", site ? `Site ${site}` : "Fleet");
   ["fleet-counts", "robots-title", "robots"].forEach((id) => setContent(id));
   getInput("fleet-filter").value = "";
@@ -23,14 +35,22 @@ export function openFleetPage(signal, site = "", cohortId = "") {
   let groups = [];
   getInput("fleet-filter").oninput = () => renderCounts(groups);
   const refresh = async () => {
-    groups = (await fetchForView("fleet/live", signal, { site })).items;
+    groups = (await fetchForView("fleet/live", signal, { site, component })).items;
     renderCounts(groups);
   };
   getElement("fleet-groups").hidden = cohortId !== "";
   if (cohortId === "") {
     pollNamedSubject("fleet", "fleet", refresh, signal);
   }
-  pollRobots({ site, cohort_id: cohortId }, signal);
+  pollRobots({ site, cohort_id: cohortId, component }, signal);
+}
+
+/** @param {ComponentInfo[]} components */
+function renderComponents(components) {
+  const select = getInput("fleet-component");
+  const selected = select.value;
+  select.replaceChildren(...components.map(({ name }) => new Option(name, name, false, name === selected)));
+  select.hidden = components.length < 2;
 }
 
 /** @param {RobotCounts[]} groups */

@@ -69,3 +69,11 @@ export function formatModel(models, digest) {
 export function formatCohort(cohort) {
   return `${cohort.site}/${cohort.hardware_revision}/${cohort.task}`;
 }
+
+/**
+ * Omits "main", so that a controller which predates components accepts the request.
+ * @param {string | undefined} component
+ */
+export function toComponentParameter(component) {
+  return component === "main" ? null : (component ?? null);
+}

@@ -32,6 +32,13 @@ export function renderProgress(progress, rollout, models) {
     ...problems
       .filter(([count]) => count > 0)
       .map(([count, colorClass, text]) => createElement("p", colorClass, `${formatQuantity(count, "robot")} ${text}.`)),
+    progress.unsupported_count > 0
+      ? createElement(
+          "p",
+          "warning",
+          `${formatQuantity(progress.unsupported_count, "robot")} left out, with an agent that predates components.`,
+        )
+      : "",
     rows.length > 0 ? createTable(["Robot", "Site", "Condition", "Desired", "Observed", "Report age"], rows) : "",
     unlistedCount > 0
       ? createElement(

@@ -12,21 +12,42 @@ export function openRobotPage(signal, robotId = "") {
   const refresh = async () => {
     /** @type {RobotTimeline} */
     const { robot, changes } = await fetchForView("fleet/timeline", signal, { robot_id: robotId });
-    const rows = changes.map((change, index) => [
-      formatTime(change.time),
-      index + 1 < changes.length ? formatTime(changes[index + 1].time) : "",
-      change.model,
-      change.rollout ? createLink(change.rollout, "rollout", change.rollout) : "",
-      change.decision ? `${formatConstant(change.decision)} by ${change.actor}` : "",
-      change.approved_by ?? "",
-    ]);
-    setContent("robot-status", robot ? createRobotTable([robot]) : "This robot is retired.");
-    setContent(
-      "robot-timeline",
-      createTable(["From", "Until", "Model", "Rollout", "Decision", "Approved by"], rows.toReversed()),
+    const otherTimelines = await Promise.all(
+      (robot?.components ?? []).map(async ({ name }) => {
+        /** @type {RobotTimeline} */
+        const timeline = await fetchForView("fleet/timeline", signal, { robot_id: robotId, component: name });
+        return [createElement("h2", "", `Component ${name}`), createTimelineTable(timeline.changes)];
+      }),
     );
+    setContent("robot-status", robot ? createRobotTable([robot]) : "This robot is retired.");
+    setContent("robot-timeline", createTimelineTable(changes), ...otherTimelines.flat());
   };
   pollNamedSubject("robot", "robot", refresh, signal);
+}
+
+/** @param {RobotTimeline["changes"]} changes */
+function createTimelineTable(changes) {
+  const rows = changes.map((change, index) => [
+    formatTime(change.time),
+    index + 1 < changes.length ? formatTime(changes[index + 1].time) : "",
+    change.model,
+    change.rollout ? createLink(change.rollout, "rollout", change.rollout) : "",
+    change.decision ? `${formatConstant(change.decision)} by ${change.actor}` : "",
+    change.approved_by ?? "",
+  ]);
+  return createTable(["From", "Until", "Model", "Rollout", "Decision", "Approved by"], rows.toReversed());
+}
+
+/**
+ * Returns the value of the robot itself, and a line for each of its other components that has one.
+ * @param {LiveRobot} robot
+ * @param {(subject: LiveRobot | LiveRobot["components"][number]) => string | null} getValue
+ */
+function createComponentLines(robot, getValue) {
+  const lines = (robot.components ?? [])
+    .filter(getValue)
+    .map((component) => createElement("div", "", `${component.name}: ${getValue(component)}`));
+  return createElement("div", "", getValue(robot) ?? "", ...lines);
 }
 
 /** @param {LiveRobot[]} robots */
@@ -35,9 +56,9 @@ export function createRobotTable(robots) {
     createLink(robot.robot_id, "robot", robot.robot_id),
     createLink(formatCohort(robot), "fleet", robot.site, robot.cohort_id),
     createElement("span", robot.state === "connected" ? "good" : "bad", formatConstant(robot.state)),
-    robot.cause ?? formatConstant(robot.condition ?? ""),
-    robot.model ?? "",
-    robot.desired_model ?? "",
+    createComponentLines(robot, ({ cause, condition }) => cause ?? formatConstant(condition ?? "")),
+    createComponentLines(robot, ({ model }) => model),
+    createComponentLines(robot, ({ desired_model }) => desired_model),
     formatAge(robot.last_contact_age_millis),
     robot.agent_version ?? "",
     robot.certificate_expires_at?.slice(0, "YYYY-MM-DD".length) ?? "",

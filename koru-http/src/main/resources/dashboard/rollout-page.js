@@ -7,6 +7,7 @@ import { getElement, setContent, showMissing, showPage } from "./dom.js";
 import { renderDownloads } from "./download-view.js";
 import { renderExplanation } from "./evidence-view.js";
 import { FindingView } from "./finding-view.js";
+import { toComponentParameter } from "./format.js";
 import { pollOnChange, startPolling } from "./poller.js";
 import { renderProgress } from "./progress-view.js";
 import { renderLabels, renderRolloutList, renderStatus, renderTimeline } from "./rollout-view.js";
@@ -110,7 +111,7 @@ function pollDetails(getStatus, getStateVersion, signal) {
     /** @type {[{items: ModelInfo[]}, {items: Cohort[]}]} */
     const [modelList, { items: cohorts }] = await Promise.all([
       fetchForView("models", signal),
-      fetchForView("cohorts", signal),
+      fetchForView("cohorts", signal, { component: toComponentParameter(getStatus().component) }),
     ]);
     models = modelList.items;
     renderLabels(models.find(({ digest }) => digest === getStatus().model_digest)?.labels ?? []);

@@ -1,6 +1,6 @@
 /** @import {Decision, RolloutStatus} from "api-types" */
 import { createElement, createFigure, setContent } from "./dom.js";
-import { formatAge, formatConstant, formatCount, formatQuantity, formatTime } from "./format.js";
+import { formatAge, formatConstant, formatCount, formatQuantity, formatTime, toComponentParameter } from "./format.js";
 import { createLink } from "./routes.js";
 
 /** The gate does not advance on older data. */
@@ -54,8 +54,12 @@ function createStateBadge(rollout) {
  * @param {RolloutStatus | undefined} selected
  */
 export function renderRolloutList(rollouts, selected) {
+  const hasComponents = rollouts.some(({ component }) => toComponentParameter(component));
   const links = rollouts.toReversed().map((rollout) => {
     const link = createLink(rollout.name, "rollout", rollout.name);
+    if (hasComponents) {
+      link.append(createElement("span", "muted", ` ${rollout.component} `));
+    }
     link.append(createStateBadge(rollout));
     link.setAttribute("aria-current", String(rollout === selected));
     return link;
@@ -83,7 +87,8 @@ export function renderStatus(rollout) {
     createElement(
       "span",
       "muted",
-      `Model ${rollout.model_name}, started ${formatTime(rollout.started_at)}` +
+      `Model ${rollout.model_name}${toComponentParameter(rollout.component) ? ` of component ${rollout.component}` : ""}` +
+        `, started ${formatTime(rollout.started_at)}` +
         (rollout.watched_until ? `, watched until ${formatTime(rollout.watched_until)}` : ""),
     ),
   );
