@@ -1,6 +1,7 @@
 package dev.koru.security;
 
 import com.google.protobuf.ByteString;
+import dev.koru.protocol.Requirements;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.SigningKey;
 import java.nio.charset.StandardCharsets;
@@ -57,7 +58,7 @@ public final class Signatures {
             }
             signer = Pem.decodePublicKey(model.getSigningKey().getPublicKey().toByteArray());
         }
-        return verifyText(formatModel(model.getDigest()), model.getSignature(), signer);
+        return verifyText(formatModel(Requirements.formatSignedText(model)), model.getSignature(), signer);
     }
 
     public static boolean isAuthentic(SigningKey key, TrustRoots trustRoots) {

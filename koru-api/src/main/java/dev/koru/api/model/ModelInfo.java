@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param deleted whether its files were removed; the name, the digest and any recall remain
  * @param fileCount the number of files, for all hardware revisions
  * @param files the files of a release, unless it has an empty one or its listing exceeds 8 KiB
+ * @param version the number by which models of other components can require this one
+ * @param requires the lowest versions of other components beside which it may run, such as {@code perception>=41}
  */
 public record ModelInfo(
         String name,
@@ -32,7 +34,9 @@ public record ModelInfo(
         List<String> labels,
         int fileCount,
         List<ModelFile> files,
-        @JsonSetter(nulls = Nulls.SET) String component) {
+        @JsonSetter(nulls = Nulls.SET) String component,
+        @Nullable Integer version,
+        List<String> requires) {
     /**
      * One file of a release.
      *
@@ -67,6 +71,8 @@ public record ModelInfo(
                 List.of(),
                 1,
                 List.of(),
-                ComponentQuery.MAIN_NAME);
+                ComponentQuery.MAIN_NAME,
+                null,
+                List.of());
     }
 }

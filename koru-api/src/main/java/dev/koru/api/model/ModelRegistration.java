@@ -2,6 +2,7 @@ package dev.koru.api.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.koru.api.Validation;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param baseline whether the model becomes the known-good model of all cohorts that have none
  * @param confirm whether the baseline may switch robots that report another model
  * @param listingBytes for a release, the length of the listing that precedes its files in the content
+ * @param version the positive number by which models of other components can require this one
+ * @param requires comma-separated entries such as {@code perception>=41}. The signature covers these and {@code version} too
  */
 public record ModelRegistration(
         String name,
@@ -23,13 +26,16 @@ public record ModelRegistration(
         boolean baseline,
         boolean confirm,
         int listingBytes,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String component) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String component,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer version,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String requires) {
     public static final long MAX_SIZE_BYTES = 64L << 30;
     public static final int MAX_LISTING_BYTES = 4 << 20;
 
     public ModelRegistration {
         Validation.requireName("name", name);
         Validation.requireDigest("digest", digest);
+        Validation.requireRange("version", Objects.requireNonNullElse(version, 1), 1, 999_999_999);
 
         Validation.requireRange("size_bytes", sizeBytes, 1, MAX_SIZE_BYTES);
         Validation.requireRange("listing_bytes", listingBytes, 0, Math.min(MAX_LISTING_BYTES, sizeBytes));
@@ -44,7 +50,7 @@ public record ModelRegistration(
             boolean baseline,
             boolean confirm,
             int listingBytes) {
-        this(name, digest, sizeBytes, signature, baseline, confirm, listingBytes, null);
+        this(name, digest, sizeBytes, signature, baseline, confirm, listingBytes, null, null, null);
     }
 
     /** Describes a model of one file. */
@@ -53,6 +59,7 @@ public record ModelRegistration(
     }
 
     public ModelRegistration withComponent(@Nullable String newComponent) {
-        return new ModelRegistration(name, digest, sizeBytes, signature, baseline, confirm, listingBytes, newComponent);
+        return new ModelRegistration(
+                name, digest, sizeBytes, signature, baseline, confirm, listingBytes, newComponent, version, requires);
     }
 }

@@ -2,6 +2,7 @@ package dev.koru.cli.model;
 
 import dev.koru.api.ActionRequest;
 import dev.koru.api.client.KoruClient;
+import dev.koru.api.endpoint.ItemList;
 import dev.koru.api.endpoint.ModelEndpoints;
 import dev.koru.api.fleet.Selector;
 import dev.koru.api.model.BaselineRequest;
@@ -58,10 +59,15 @@ public final class ModelCommand {
                     .addColumn("RECALLED", ModelInfo::recalled)
                     .addColumn("DELETED", ModelInfo::deleted)
                     .addColumn("LABELS", model -> String.join(" ", model.labels()));
-            output.printResult(
-                    client.call(ModelEndpoints.LIST_MODELS, page.toQuery()),
-                    list -> ComponentOption.addColumn(table, list.items(), ModelInfo::component)
-                            .formatItems(list));
+            ItemList<ModelInfo> models = client.call(ModelEndpoints.LIST_MODELS, page.toQuery());
+            ComponentOption.addColumn(table, models.items(), ModelInfo::component);
+            if (models.items().stream()
+                    .anyMatch(model ->
+                            model.version() != null || !model.requires().isEmpty())) {
+                table.addColumn("VERSION", ModelInfo::version)
+                        .addColumn("REQUIRES", model -> String.join(" ", model.requires()));
+            }
+            output.printResult(models, table::formatItems);
         }
     }
 

@@ -9,6 +9,9 @@ import dev.koru.api.model.ModelInfo;
 import dev.koru.api.model.ModelRegistration;
 import dev.koru.cli.common.ApiCommand;
 import dev.koru.cli.common.ComponentOption;
+import dev.koru.protocol.Components;
+import dev.koru.protocol.Requirements;
+import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.security.Credentials;
 import dev.koru.security.Pem;
 import dev.koru.security.Signatures;
@@ -19,6 +22,7 @@ import java.security.PrivateKey;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -63,6 +67,19 @@ final class RegisterCommand extends ApiCommand {
     @Mixin
     ComponentOption component;
 
+    @Option(
+            names = "--model-version",
+            paramLabel = "N",
+            description = "The positive number by which models of other components can require this one.")
+    @Nullable
+    Integer version;
+
+    @Option(
+            names = "--requires",
+            paramLabel = "COMPONENT>=N",
+            description = "Run only beside this version of another component, or a later one. Repeatable.")
+    List<String> requirements = new ArrayList<>();
+
     @Option(names = "--known-good", description = "Make it the known-good model of every cohort that has none.")
     boolean knownGood;
 
@@ -86,10 +103,14 @@ final class RegisterCommand extends ApiCommand {
                 : Pem.parsePrivateKey(Files.readString(signingKeyFile));
         Validation.requireName("name", name);
         LabelRequest labelRequest = new LabelRequest(labels);
+        ModelManifest.Builder signed = createDeclaration();
         ModelContent content = ModelContent.read(listSources(), excludedGlobs, output);
         String signature = Base64.getEncoder()
-                .encodeToString(
-                        Signatures.signModel(content.getDigest(), signingKey).toByteArray());
+                .encodeToString(Signatures.signModel(
+                                Requirements.formatSignedText(
+                                        signed.setDigest(content.getDigest()).build()),
+                                signingKey)
+                        .toByteArray());
         ModelRegistration registration = new ModelRegistration(
                 name,
                 content.getDigest(),
@@ -98,7 +119,9 @@ final class RegisterCommand extends ApiCommand {
                 knownGood,
                 confirm,
                 content.getListing().length,
-                component.getName());
+                component.getName(),
+                version,
+                requirements.isEmpty() ? null : String.join(",", requirements));
         ModelInfo registered = new ModelUploader(client, registration, content, output).registerModel();
         if (content.needsListingFile()) {
             output.printProgress("The release has an empty file or a listing above 8 KiB, so agents of feature level 6"
@@ -117,6 +140,17 @@ final class RegisterCommand extends ApiCommand {
                 model -> "Registered model " + model.name()
                         + (component.getName() == null ? "" : " of component " + model.component()) + " with digest "
                         + model.digest());
+    }
+
+    private ModelManifest.Builder createDeclaration() {
+        try {
+            return ModelManifest.newBuilder()
+                    .setComponent(Objects.requireNonNullElse(component.getName(), Components.MAIN))
+                    .setVersion(Objects.requireNonNullElse(version, 0))
+                    .putAllRequiredVersions(Requirements.parseRequirements(String.join(",", requirements)));
+        } catch (IllegalArgumentException e) {
+            throw ApiException.invalid("--requires: " + e.getMessage() + ". Quote it in a shell");
+        }
     }
 
     private List<ModelContent.Source> listSources() {

@@ -25,6 +25,7 @@ import dev.koru.controller.state.Models;
 import dev.koru.controller.state.StoredDocuments;
 import dev.koru.protocol.Components;
 import dev.koru.protocol.Releases;
+import dev.koru.protocol.Requirements;
 import dev.koru.protocol.wire.ModelManifest;
 import java.time.Instant;
 import java.util.List;
@@ -155,6 +156,8 @@ public final class ModelService implements ModelApi {
                                 file.getDigest(),
                                 file.getSizeBytes()))
                         .toList(),
-                Components.toDisplayName(manifest.getComponent()));
+                Components.toDisplayName(manifest.getComponent()),
+                manifest.getVersion() == 0 ? null : manifest.getVersion(),
+                Requirements.formatRequirements(manifest));
     }
 }

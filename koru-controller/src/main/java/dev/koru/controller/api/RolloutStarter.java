@@ -22,12 +22,15 @@ import dev.koru.controller.proto.StoredPlan;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.Models;
+import dev.koru.controller.state.RequirementControl;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StartValidator;
 import dev.koru.controller.state.StoredDocuments;
 import dev.koru.gate.design.Planner;
 import dev.koru.gate.proto.GatePlan;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.Releases;
+import dev.koru.protocol.Requirements;
 import dev.koru.protocol.wire.ModelManifest;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,6 +78,13 @@ final class RolloutStarter {
     private RolloutPlan describePlan(ControllerState state, RolloutRecord rollout) {
         RolloutPlan plan = StoredDocuments.readPlan(rollout);
         List<String> notes = new ArrayList<>(Policies.describeViolations(state, rollout));
+        notes.addAll(
+                RequirementControl.describeDependencies(state, rollout.getModel(), Rollouts.getTargetCohorts(rollout)));
+        if (rollout.getModel().getComponent().equals(Components.MAIN)
+                && Requirements.hasDeclaration(rollout.getModel())) {
+            notes.add(
+                    "Agents of feature level 6 reject a model with a version or a requirement. They keep their model until they are upgraded.");
+        }
         if (Releases.hasListingFile(rollout.getModel())) {
             notes.add(
                     "Agents of feature level 6 cannot download this release. They keep their model until they are upgraded.");

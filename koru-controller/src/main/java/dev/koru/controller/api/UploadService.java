@@ -32,6 +32,7 @@ import dev.koru.protocol.Components;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Releases;
+import dev.koru.protocol.Requirements;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.ReleaseFile;
 import dev.koru.runtime.BlockingCall;
@@ -116,6 +117,8 @@ public final class UploadService implements UploadApi {
                             .toBuilder()
                             .clearSigningKey()
                             .clearComponent()
+                            .clearVersion()
+                            .clearRequiredVersions()
                             .mergeFrom(signed.toBuilder().clearSizeBytes().build());
                     return accessDisk(() -> writer.countMissingBytes(manifest.build()))
                             .thenCompose(missingBytes -> {
@@ -310,6 +313,16 @@ public final class UploadService implements UploadApi {
                 .setComponent(Components.toWireName(component))
                 .setDigest(registration.digest())
                 .setSizeBytes(registration.sizeBytes());
+        try {
+            manifest.setVersion(Objects.requireNonNullElse(registration.version(), 0))
+                    .putAllRequiredVersions(
+                            Requirements.parseRequirements(Objects.requireNonNullElse(registration.requires(), "")));
+        } catch (IllegalArgumentException e) {
+            throw ApiException.invalid(String.valueOf(e.getMessage()));
+        }
+        Validation.require(
+                !manifest.containsRequiredVersions(manifest.getComponent()),
+                "a model cannot require its own component");
         try {
             manifest.setSignature(ByteString.copyFrom(Base64.getDecoder().decode(registration.signature())));
         } catch (IllegalArgumentException e) {

@@ -83,6 +83,7 @@ public final class Commands {
             SigningKeys.pauseRollouts(transaction);
         }
         transaction.forEachComponent(scoped -> RevokedFallbacks.removeFromState(state.getSettings(), scoped));
+        RequirementControl.rollBackDependents(transaction);
         AuditLog.appendRecord(transaction.getState(), command);
         return transaction.getState().build();
     }

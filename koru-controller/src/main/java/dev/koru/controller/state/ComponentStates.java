@@ -12,6 +12,8 @@ import dev.koru.controller.proto.LineageTable;
 import dev.koru.controller.proto.RolloutRecordOrBuilder;
 import dev.koru.protocol.Components;
 import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.Requirements;
+import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.RevertOrder;
 import java.util.Collections;
 import java.util.HashSet;
@@ -98,13 +100,16 @@ public final class ComponentStates {
                 : " of component '" + Components.toDisplayName(state.getSelectedComponent()) + "'";
     }
 
-    /** Throws {@link ApiException} unless a model of {@code component} may be registered. */
-    static void checkRegistration(ControllerStateOrBuilder state, String component) {
+    /** Throws {@link ApiException} unless the cluster can have the component and the declaration of {@code manifest}. */
+    static void checkRegistration(ControllerStateOrBuilder state, ModelManifest manifest) {
+        String component = manifest.getComponent();
+        if (!FeatureLevels.supportsComponents(state.getSettings())
+                && (!component.equals(Components.MAIN) || Requirements.hasDeclaration(manifest))) {
+            throw ApiException.conflict(
+                    "components, versions and requirements need feature level 7; upgrade every node first");
+        }
         if (component.equals(Components.MAIN)) {
             return;
-        }
-        if (!FeatureLevels.supportsComponents(state.getSettings())) {
-            throw ApiException.conflict("components need feature level 7; upgrade every node first");
         }
         boolean hasModel = state.getModelsList().stream()
                 .anyMatch(model -> !model.getDeleted()
@@ -132,6 +137,13 @@ public final class ComponentStates {
         return remainder.build();
     }
 
+    /** Reads another component without selecting it. */
+    static LineageTable getLineages(ControllerStateOrBuilder state, String component) {
+        return component.equals(state.getSelectedComponent())
+                ? state.getLineages()
+                : getRecord(state, component).getLineages();
+    }
+
     static void switchComponent(ControllerState.Builder state, String component) {
         if (state.getSelectedComponent().equals(component)) {
             return;
@@ -147,9 +159,7 @@ public final class ComponentStates {
                                 .addAllDeferredRollbackDigests(state.getDeferredRollbackDigestsList())
                                 .build())
                 .setSelectedComponent(component);
-        ComponentRecord record = Optional.ofNullable(
-                        state.getOtherComponentsMap().get(component))
-                .orElseGet(() -> createRecord(state));
+        ComponentRecord record = getRecord(state, component);
         state.removeOtherComponents(component)
                 .setLineages(record.getLineages())
                 .setDefaultModelDigest(record.getDefaultModelDigest())
@@ -161,6 +171,10 @@ public final class ComponentStates {
                 .addAllDeferredRevocations(record.getDeferredRevocationsList())
                 .clearDeferredRollbackDigests()
                 .addAllDeferredRollbackDigests(record.getDeferredRollbackDigestsList());
+    }
+
+    private static ComponentRecord getRecord(ControllerStateOrBuilder state, String component) {
+        return Optional.ofNullable(state.getOtherComponentsMap().get(component)).orElseGet(() -> createRecord(state));
     }
 
     private static ComponentRecord createRecord(ControllerStateOrBuilder state) {

@@ -69,7 +69,7 @@ public final class ModelControl {
         }
         int index = Models.getIndex(state, digest);
         ModelRecord.Builder model = state.getModels(index).toBuilder().clearDeleted();
-        if (!model.getManifest().getComponent().equals(state.getSelectedComponent())
+        if (!Models.hasSameDeclaration(model.getManifest(), command.getManifest())
                 || (transaction.supports(ControllerFeature.SIGNING_KEY_REVOCATION)
                         && SigningKeys.isSignerRevoked(state, model.getManifest()))) {
             model.setManifest(command.getManifest());
@@ -185,6 +185,7 @@ public final class ModelControl {
                     .forEach(selected::clear);
         }
         Models.checkHardware(state.getInventory().getTable(), manifest, selected);
+        RequirementControl.checkBaseline(state, manifest, selected);
         if (transaction.supports(ControllerFeature.MODEL_SPREAD_LIMIT)) {
             new ModelSpread(transaction).recordBaseline(digest, selected);
         }

@@ -54,14 +54,24 @@ public final class Models {
                         + existing.getDigest() + "; a name and a digest identify each other");
             }
             if (existing.getDigest().equals(manifest.getDigest())
-                    && !existing.getComponent().equals(manifest.getComponent())
+                    && !hasSameDeclaration(existing, manifest)
                     && !isUnused(state, model)) {
                 throw ApiException.conflict(
-                        "model '%s' is already registered for component '%s'; a model belongs to one component"
-                                .formatted(existing.getName(), Components.toDisplayName(existing.getComponent())));
+                        existing.getComponent().equals(manifest.getComponent())
+                                ? "model '%s' is already registered with another version or other requirements"
+                                        .formatted(existing.getName())
+                                : "model '%s' is already registered for component '%s'; a model belongs to one component"
+                                        .formatted(
+                                                existing.getName(), Components.toDisplayName(existing.getComponent())));
             }
         }
-        ComponentStates.checkRegistration(state, manifest.getComponent());
+        ComponentStates.checkRegistration(state, manifest);
+    }
+
+    static boolean hasSameDeclaration(ModelManifest first, ModelManifest second) {
+        return first.getComponent().equals(second.getComponent())
+                && first.getVersion() == second.getVersion()
+                && first.getRequiredVersionsMap().equals(second.getRequiredVersionsMap());
     }
 
     /** Returns whether {@code model} was deleted before any decision named it. */

@@ -72,6 +72,7 @@ public final class RejectedOrders {
         }
         Lineages.changeCohorts(state, covered::get, lineage -> Lineages.revokeModel(lineage, digest));
         RolloutReconciler.reconcileRollouts(transaction);
+        RequirementControl.rollBackDependents(transaction);
         if (!state.build().equals(previous)) {
             ModelControl.clearDefault(state, digest);
             AuditLog.appendRecord(

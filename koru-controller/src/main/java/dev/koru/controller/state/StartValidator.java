@@ -41,6 +41,7 @@ public final class StartValidator {
         }
         checkKnownGoodModels(state, targets);
         Models.checkHardware(state.getInventory().getTable(), model, targets);
+        RequirementControl.checkStart(state, model, targets);
         Optional<RolloutRecord> rejecting = retry ? Optional.empty() : findRejectingRollout(state, digest, targets);
         if (rejecting.isPresent()) {
             throw ApiException.conflict(
