@@ -197,10 +197,12 @@ test("a promoted rollout shows the canaries of the next one as superseded, not a
   await page.getByRole("link", { name: "next" }).waitFor();
   await page.waitForResponse("**/progress");
   await page.waitForResponse("**/progress");
-  assert.deepEqual(await page.locator("#figures, #map-legend").allInnerTexts(), [
-    "Cohorts assigned the model\n150 of 300\nRobots assigned the model\n150\nCohorts rolled back\n0",
-    "■ 0 canary■ 150 promoted■ 0 on the old model for a probe or swap■ 0 rolled back■ 150 superseded■ 0 without the model",
-  ]);
+  await waitUntilPassing(async () =>
+    assert.deepEqual(await page.locator("#figures, #map-legend").allInnerTexts(), [
+      "Cohorts assigned the model\n150 of 300\nRobots assigned the model\n150\nCohorts rolled back\n0",
+      "■ 0 canary■ 150 promoted■ 0 on the old model for a probe or swap■ 0 rolled back■ 150 superseded■ 0 without the model",
+    ]),
+  );
   assert.match(await page.locator("#progress").innerText(), /^Promoted on 300 robots(?![^]*roll(ed-)?back)/);
   await cluster.runCommand("rollout", "rollback", "next");
 });

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
+import { readFile, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
@@ -58,41 +58,64 @@ test("the map and the counts follow a probe", { timeout: 400_000 }, async () => 
   });
 });
 
-test("the chart agrees with an export across the promotion and the probe", { timeout: 200_000 }, async () => {
-  await setTimeout(30_000);
+/** Returns, for each arm, the takeovers that each point of the fleet's chart implies and those that an export has. */
+async function readChartedAndExportedCounts() {
   const { evidence } = await cluster.runCommand("rollout", "explain", "release-1");
   const { series, canary_baseline, canary_exposure_seconds } = evidence.find(
     ({ metric, scope }) => metric === "takeover" && scope === "fleet",
   );
   const hourlyBaseline = (3600 * canary_baseline) / canary_exposure_seconds;
   const { model_digest } = await cluster.runCommand("rollout", "status", "release-1");
-  await cluster.runCommand("report", "export", "reports.jsonl", "--from", series[0].start_at);
-  const lines = (await readFile(join(cluster.directory, "reports.jsonl"), "utf8")).trim().split("\n");
-  const reports = lines
+  const exportFile = join(cluster.directory, "reports.jsonl");
+  await rm(exportFile, { force: true });
+  await cluster.runCommand("report", "export", exportFile, "--from", series[0].start_at);
+  const reports = (await readFile(exportFile, "utf8"))
+    .trim()
+    .split("\n")
     .map((line) => JSON.parse(line))
     .map((row) => ({ ...row, time: Date.parse(row.received_at) - row.age_millis }));
-  for (const [field, isCandidate] of [
-    ["canary_ratio", true],
-    ["control_ratio", false],
-  ]) {
-    const armReports = reports.filter(({ model_id }) => model_digest.startsWith(model_id) === isCandidate);
-    let [chartedCount, exportedCount] = [0, 0];
-    for (const point of series.filter((candidate) => candidate[field] !== null)) {
-      const [start, end] = [point.start_at, point.end_at].map(Date.parse);
-      const rows = armReports.filter(({ time }) => time >= start && time < end);
-      const workingHours = rows.reduce((sum, row) => sum + (row.working ? row.interval_millis : 0), 0) / 3_600_000;
-      const eventCount = rows.reduce((sum, row) => sum + row.events.takeovers, 0);
-      assert.ok(workingHours > 0, `${field} has a line without robots from ${point.start_at}`);
-      const impliedCount = point[field] * hourlyBaseline * workingHours;
+  return ["canary_ratio", "control_ratio"].map((field) => {
+    const armReports = reports.filter(
+      ({ model_id }) => model_digest.startsWith(model_id) === (field === "canary_ratio"),
+    );
+    const points = series
+      .filter((point) => point[field] !== null)
+      .map((point) => {
+        const [start, end] = [point.start_at, point.end_at].map(Date.parse);
+        const rows = armReports.filter(({ time }) => time >= start && time < end);
+        const workingHours = sumValues(rows, (row) => (row.working ? row.interval_millis : 0)) / 3_600_000;
+        return {
+          startAt: point.start_at,
+          workingHours,
+          impliedCount: point[field] * hourlyBaseline * workingHours,
+          eventCount: sumValues(rows, (row) => row.events.takeovers),
+        };
+      });
+    return { field, points, exportedCount: sumValues(points, (point) => point.eventCount) };
+  });
+}
+
+function sumValues(items, getValue) {
+  return items.reduce((sum, item) => sum + getValue(item), 0);
+}
+
+test("the chart agrees with an export across the promotion and the probe", { timeout: 300_000 }, async () => {
+  // The first probe can have a small scope, so the old model's events take a varying time to accumulate.
+  let arms;
+  do {
+    await setTimeout(30_000);
+    arms = await readChartedAndExportedCounts();
+  } while (arms.some(({ exportedCount }) => exportedCount <= 20));
+  for (const { field, points, exportedCount } of arms) {
+    for (const { startAt, workingHours, impliedCount, eventCount } of points) {
+      assert.ok(workingHours > 0, `${field} has a line without robots from ${startAt}`);
       // The gate gets a report about a second later, which can move it to the next point.
       assert.ok(
         Math.abs(impliedCount - eventCount) <= 0.3 * eventCount + 6,
-        `${field} implies ${impliedCount} takeovers from ${point.start_at}, and the export has ${eventCount}`,
+        `${field} implies ${impliedCount} takeovers from ${startAt}, and the export has ${eventCount}`,
       );
-      chartedCount += impliedCount;
-      exportedCount += eventCount;
     }
-    assert.ok(exportedCount > 20, field);
+    const chartedCount = sumValues(points, (point) => point.impliedCount);
     assert.ok(Math.abs(chartedCount / exportedCount - 1) < 0.3, `${field}: ${chartedCount} for ${exportedCount}`);
   }
 });
