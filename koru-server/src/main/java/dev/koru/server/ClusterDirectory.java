@@ -57,7 +57,7 @@ public record ClusterDirectory(Path root) {
     /** Creates the credentials and formats every node. See {@link ClusterCreation} for a directory with content. */
     public static ClusterDirectory create(Path root, ClusterSpec spec, List<String> certificateNames)
             throws IOException {
-        Regions.checkComplete(spec.toTopology().getNodesList());
+        Regions.checkRegions(spec.toTopology().getNodesList());
         Description description = new Description(UUID.randomUUID().toString(), spec, certificateNames);
         String adminToken = TokenSecrets.generateSecret();
         NodeConfig.Bootstrap bootstrap = new NodeConfig.Bootstrap(

@@ -45,7 +45,7 @@ final class ClusterControl {
         checkRole(topology, "gateway", Topology.Node::getGateway);
         if (command.hasAddedNode()) {
             checkPorts(topology, command.getAddedNode());
-            Regions.checkComplete(topology.getNodesList());
+            Regions.checkRegions(topology.getNodesList());
         }
         transaction.getState().setTopology(PartitionPlacement.rebalancePartitions(topology.build()));
     }

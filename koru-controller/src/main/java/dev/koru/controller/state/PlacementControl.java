@@ -19,7 +19,7 @@ final class PlacementControl {
             topology.getNodesBuilder(ClusterControl.getNodeIndex(topology, name))
                     .setRegion(regionsByNode.getOrDefault(name, ""));
         }
-        Regions.checkComplete(topology.getNodesList());
+        Regions.checkRegions(topology.getNodesList());
         transaction.getState().setTopology(PartitionPlacement.rebalancePartitions(topology.build()));
     }
 

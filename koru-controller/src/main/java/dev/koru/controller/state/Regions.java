@@ -4,6 +4,8 @@ import dev.koru.api.ApiException;
 import dev.koru.protocol.wire.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -13,9 +15,18 @@ public final class Regions {
 
     /**
      * Throws {@link ApiException} unless all of {@code nodes} have a region, or none has. The first node with a region
-     * would otherwise get a replica of every partition.
+     * would otherwise get a replica of every partition. It also refuses two spellings of one region, which could get a
+     * group's majority without a warning.
      */
-    public static void checkComplete(List<Topology.Node> nodes) {
+    public static void checkRegions(List<Topology.Node> nodes) {
+        Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        for (Topology.Node node : nodes) {
+            String spelling = spellings.computeIfAbsent(node.getRegion(), region -> region);
+            if (!spelling.equals(node.getRegion())) {
+                throw ApiException.invalid("the regions '%s' and '%s' differ only in case; use one spelling"
+                        .formatted(spelling, node.getRegion()));
+            }
+        }
         List<String> omittedNames =
                 listNodeNames(nodes, node -> node.getRegion().isEmpty());
         if (!omittedNames.isEmpty() && omittedNames.size() < nodes.size()) {

@@ -44,7 +44,7 @@ public record ClusterRebuilder(ClusterDirectory directory, ClusterBackup backup)
      */
     public ClusterDirectory.Description rebuildCluster(List<NodeSpec> nodes) throws IOException {
         ClusterDirectory.Description description = describeCluster(backup.state(), nodes);
-        Regions.checkComplete(description.cluster().toTopology().getNodesList());
+        Regions.checkRegions(description.cluster().toTopology().getNodesList());
         Path nodesDirectory = directory.getNodesDirectory();
         LocalDisk.open(nodesDirectory);
         for (NodeDirectoryLayout layout : directory.listNodeLayouts()) {

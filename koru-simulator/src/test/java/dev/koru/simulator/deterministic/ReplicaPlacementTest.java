@@ -170,6 +170,12 @@ class ReplicaPlacementTest {
                 .hasMessageContaining("these would lack one: node-9.");
     }
 
+    @Test
+    void regionsThatDifferOnlyInCaseAreRefused() {
+        assertThatThrownBy(() -> setRegions(index -> index == 8 ? "East" : "east"))
+                .hasMessageContaining("'east' and 'East' differ only in case");
+    }
+
     private void assertEveryReportIsStoredOnce() {
         runSeconds(20);
         fleet.robots().forEach(VirtualRobot::stopReporting);
