@@ -8,6 +8,7 @@ import { renderDownloads } from "./download-view.js";
 import { renderExplanation } from "./evidence-view.js";
 import { FindingView } from "./finding-view.js";
 import { toComponentParameter } from "./format.js";
+import { renderHolds } from "./hold-view.js";
 import { pollOnChange, startPolling } from "./poller.js";
 import { renderProgress } from "./progress-view.js";
 import { renderLabels, renderRolloutList, renderStatus, renderTimeline } from "./rollout-view.js";
@@ -83,7 +84,7 @@ function pollDetails(getStatus, getStateVersion, signal) {
   let models = [];
   /** @type {Decision[]} */
   const decisions = [];
-  ["model-labels", "reasons", "evidence", "timeline", "progress", "downloads"].forEach((elementId) =>
+  ["model-labels", "reasons", "evidence", "timeline", "progress", "holds", "downloads"].forEach((elementId) =>
     setContent(elementId),
   );
   cohortMap.setCohorts([], [], getStatus());
@@ -134,6 +135,14 @@ function pollDetails(getStatus, getStateVersion, signal) {
       renderDownloads(downloads);
     }
   };
+  const refreshHolds = async () => {
+    // A controller of the previous release has no such endpoint, and the other polls show an outage.
+    const holds = await fetchForView("holds", signal, { model: getStatus().model_digest }).catch(() => null);
+    if (!signal.aborted) {
+      renderHolds(holds);
+    }
+  };
+  startPolling("holds", refreshHolds, signal);
   startPolling("downloads", refreshDownloads, signal);
   startPolling("evidence", refreshEvidence, signal);
   startPolling("decisions", refreshDecisions, signal);

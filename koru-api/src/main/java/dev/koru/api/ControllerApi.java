@@ -10,6 +10,7 @@ import dev.koru.api.model.ModelApi;
 import dev.koru.api.model.UploadApi;
 import dev.koru.api.policy.PolicyApi;
 import dev.koru.api.report.ReportApi;
+import dev.koru.api.robot.HoldApi;
 import dev.koru.api.robot.RobotApi;
 import dev.koru.api.rollout.RolloutApi;
 import dev.koru.api.webhook.WebhookApi;
@@ -37,6 +38,8 @@ public interface ControllerApi {
     MetricApi metrics();
 
     RobotApi robots();
+
+    HoldApi holds();
 
     ClusterApi cluster();
 

@@ -8,6 +8,7 @@ import dev.koru.protocol.wire.MonitoredRollouts;
 import dev.koru.protocol.wire.RecentMoves;
 import dev.koru.protocol.wire.RetiredRobots;
 import dev.koru.protocol.wire.Revocations;
+import dev.koru.protocol.wire.RobotOverrides;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.protocol.wire.ViewUpdate;
@@ -27,7 +28,8 @@ public record ClusterView(
         MonitoredRollouts rollouts,
         Revocations revocations,
         RetiredRobots retiredRobots,
-        RecentMoves recentMoves) {
+        RecentMoves recentMoves,
+        RobotOverrides robotOverrides) {
     public static final ClusterView EMPTY = new ClusterView(
             Stamp.getDefaultInstance(),
             ClusterSettings.getDefaultInstance(),
@@ -37,7 +39,8 @@ public record ClusterView(
             MonitoredRollouts.getDefaultInstance(),
             Revocations.getDefaultInstance(),
             RetiredRobots.getDefaultInstance(),
-            RecentMoves.getDefaultInstance());
+            RecentMoves.getDefaultInstance(),
+            RobotOverrides.getDefaultInstance());
 
     public ClusterView applyUpdate(ViewUpdate update) {
         return new ClusterView(
@@ -49,7 +52,8 @@ public record ClusterView(
                 update.hasRollouts() ? update.getRollouts() : rollouts,
                 update.hasRevocations() ? update.getRevocations() : revocations,
                 update.hasRetiredRobots() || update.hasFleet() ? update.getRetiredRobots() : retiredRobots,
-                update.hasRecentMoves() || update.hasFleet() ? update.getRecentMoves() : recentMoves);
+                update.hasRecentMoves() || update.hasFleet() ? update.getRecentMoves() : recentMoves,
+                update.hasRobotOverrides() || update.hasFleet() ? update.getRobotOverrides() : robotOverrides);
     }
 
     /** Returns the update that turns this view into {@code next}. */
@@ -61,6 +65,11 @@ public record ClusterView(
         findChange(next, ClusterView::revocations).ifPresent(update::setRevocations);
         findChange(next, ClusterView::retiredRobots).ifPresent(update::setRetiredRobots);
         findChange(next, ClusterView::recentMoves).ifPresent(update::setRecentMoves);
+        if (hasSameGeneration(next)
+                ? !next.robotOverrides.equals(robotOverrides)
+                : next.robotOverrides.getSerializedSize() > 0) {
+            update.setRobotOverrides(next.robotOverrides);
+        }
         if (!hasSameGeneration(next)) {
             return update.setFleet(next.fleet)
                     .setAssignments(next.assignments)
@@ -91,7 +100,8 @@ public record ClusterView(
                 share(rollouts, other.rollouts),
                 revocations,
                 share(retiredRobots, other.retiredRobots),
-                share(recentMoves, other.recentMoves));
+                share(recentMoves, other.recentMoves),
+                share(robotOverrides, other.robotOverrides));
     }
 
     private boolean hasSameGeneration(ClusterView other) {

@@ -59,6 +59,9 @@ public final class ControllerClient {
         /** Runs, on a gateway only, when the leader no longer needs {@code reports}. */
         default void onSavedPromotions(PromotionReports reports) {}
 
+        /** Runs, on a gateway only, when the leader no longer needs a batch of holds. */
+        default void onSavedHolds(long batchId) {}
+
         default NodeHeartbeat createHeartbeat() {
             return NodeHeartbeat.getDefaultInstance();
         }
@@ -210,6 +213,8 @@ public final class ControllerClient {
                 listener.onOrder(response.getRevertOrder());
             } else if (response.hasSavedPromotionReports()) {
                 listener.onSavedPromotions(response.getSavedPromotionReports());
+            } else if (response.hasSavedHoldBatchId()) {
+                listener.onSavedHolds(response.getSavedHoldBatchId());
             }
             // The survivors of a generation that a forced recovery replaced may still form a majority of their own.
             if (replicaView.stamp().getGeneration() < Math.max(1, view.stamp().getGeneration())) {

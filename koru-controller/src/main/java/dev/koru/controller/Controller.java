@@ -13,6 +13,7 @@ import dev.koru.controller.api.ClusterService;
 import dev.koru.controller.api.DownloadService;
 import dev.koru.controller.api.EnrollmentService;
 import dev.koru.controller.api.FleetService;
+import dev.koru.controller.api.HoldService;
 import dev.koru.controller.api.MetricService;
 import dev.koru.controller.api.ModelService;
 import dev.koru.controller.api.PolicyService;
@@ -225,6 +226,7 @@ public final class Controller {
                         new ReportService(requests, partitions, observer, options.maxHeapBytes()),
                         new MetricService(requests, partitions),
                         new RobotService(requests, partitions, tracker),
+                        new HoldService(requests),
                         new ClusterService(context, requests, observer, nodes, partitions, modelCopies, modelStore),
                         new AccessService(requests, tokenCache),
                         new EnrollmentService(requests, partitions, context.trustRoots(), options.robotAuthority()),

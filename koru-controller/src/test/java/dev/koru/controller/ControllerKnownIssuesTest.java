@@ -108,7 +108,8 @@ class ControllerKnownIssuesTest {
                 WATCH_SECONDS,
                 null,
                 List.of(new RolloutSpec.CriticalEvent("crash", 1)),
-                false));
+                false,
+                null));
     }
 
     private void promoteRelease() {

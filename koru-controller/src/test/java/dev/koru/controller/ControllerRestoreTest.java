@@ -473,7 +473,8 @@ class ControllerRestoreTest {
                 3600L,
                 null,
                 List.of(new RolloutSpec.CriticalEvent("crash", 1)),
-                false));
+                false,
+                null));
         byte[] backup = backupHasRollout ? createBackup() : earlierBackup;
         advanceToPromotion();
         cluster.runSeconds(60);
@@ -521,7 +522,8 @@ class ControllerRestoreTest {
                 600L,
                 null,
                 List.of(new RolloutSpec.CriticalEvent("dents", 1)),
-                false));
+                false,
+                null));
         advanceToPromotion();
         cluster.runSeconds(5);
         restoreBackup("c1", backup);

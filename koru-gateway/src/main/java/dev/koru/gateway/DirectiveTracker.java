@@ -69,8 +69,12 @@ final class DirectiveTracker {
         return !compareState(view, robot).sameOrders() || isDirectiveOutdated(view, robot);
     }
 
-    /** An agent that ignores orders gets the masked state. That keeps its own stamp, so it cannot stop a later rollout. */
     Directive createDirective(FleetView view, FleetView.Placement robot) {
+        return ReleasedHolds.addIds(describeStates(view, robot), ReleasedHolds.listIds(view, robot.robotId()));
+    }
+
+    /** An agent that ignores orders gets the masked state. That keeps its own stamp, so it cannot stop a later rollout. */
+    private Directive describeStates(FleetView view, FleetView.Placement robot) {
         return getState(view, robot)
                 .completeDirective(
                         view.beginDirective(robot.cohortId()),
@@ -134,6 +138,10 @@ final class DirectiveTracker {
     private boolean isDirectiveOutdated(FleetView view, FleetView.Placement robot) {
         return !compareState(view, robot).sameDesiredState()
                 || sentDirective.getCohortId() != robot.cohortId()
+                || !sentDirective
+                        .getDesired()
+                        .getReleasedHoldIdsList()
+                        .equals(ReleasedHolds.listIds(view, robot.robotId()))
                 || sentDirective.getGrantTtlMillis()
                         != view.getClusterView().settings().getGrantTtlMillis()
                 || sentDirective.getLeaseMillis()

@@ -180,6 +180,7 @@ final class FleetView {
         return hasSameStates(other)
                 && clusterView.settings().equals(other.clusterView.settings())
                 && clusterView.topology().equals(other.clusterView.topology())
+                && clusterView.robotOverrides().equals(other.clusterView.robotOverrides())
                 && clusterView.revocations().equals(other.clusterView.revocations());
     }
 

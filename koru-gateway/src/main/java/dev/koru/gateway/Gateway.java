@@ -141,6 +141,11 @@ public final class Gateway {
         }
 
         @Override
+        public void onSavedHolds(long batchId) {
+            relay.getHolds().onBatchSaved(batchId);
+        }
+
+        @Override
         public void onConfirmation(ConfirmationResponse confirmation) {
             services.health()
                     .recordUnavailablePartitions(

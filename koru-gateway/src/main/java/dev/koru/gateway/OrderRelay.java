@@ -32,6 +32,7 @@ final class OrderRelay {
     private final Random random;
     private final OrderReach reach;
     private final PromotionRelay promotions;
+    private final HoldRelay holds;
 
     OrderRelay(
             NodeContext context,
@@ -46,6 +47,7 @@ final class OrderRelay {
         this.keeper = keeper;
         this.controllers = controllers;
         random = new Random(context.environment().createRandom().nextLong());
+        holds = new HoldRelay(eventLoop, random, keeper::getView, controllers);
     }
 
     /** Thread-safe. */
@@ -64,6 +66,11 @@ final class OrderRelay {
     /** Thread-safe. */
     PromotionRelay getPromotions() {
         return promotions;
+    }
+
+    /** Thread-safe. */
+    HoldRelay getHolds() {
+        return holds;
     }
 
     /** Returns whether an order from a robot or an operator may be accepted. Nodes pass on only such orders. Thread-safe. */

@@ -192,6 +192,12 @@ final class RobotSession {
         if (frame.hasStatus()) {
             outOfServiceComponents = findComponentsWithoutModel(frame.getStatus());
         }
+        if (frame.getHoldsCount() > 0) {
+            shard.getServices()
+                    .relay()
+                    .getHolds()
+                    .addHolds(placement.robotId(), shard.getView().getGeneration(), frame.getHoldsList());
+        }
         if (frame.getHeldOrdersCount() > 0) {
             acceptOrders(frame.getHeldOrdersList());
             directiveOutdated = true;

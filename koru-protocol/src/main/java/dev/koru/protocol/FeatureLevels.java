@@ -60,6 +60,11 @@ public final class FeatureLevels {
         return getCommittedLevel(settings) >= SEVENTH;
     }
 
+    /** Returns whether directives have local guards, and the controllers save and release holds. */
+    public static boolean supportsHolds(ClusterSettings settings) {
+        return getCommittedLevel(settings) >= SEVENTH;
+    }
+
     /** Returns whether nodes have regions, by which replicas are placed. */
     public static boolean supportsRegions(ClusterSettings settings) {
         return getCommittedLevel(settings) >= SEVENTH;

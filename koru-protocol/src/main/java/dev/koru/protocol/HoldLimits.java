@@ -19,6 +19,9 @@ public final class HoldLimits {
     public static final String FAILURE_METRIC =
             BuiltInMetrics.ALL.get(BuiltInMetrics.CRASH).getName();
 
+    /** A guard counts a robot's events at most this often. */
+    public static final long MIN_INCIDENT_GAP_MILLIS = 10_000;
+
     private HoldLimits() {}
 
     /** Returns the fields of {@code hold} that a robot stores and uploads, or throws {@link IllegalArgumentException}. */

@@ -2,6 +2,7 @@ package dev.koru.agent.fencing;
 
 import dev.koru.count.Debounce;
 import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.HoldLimits;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.LocalGuard;
 import java.util.ArrayDeque;
@@ -11,10 +12,9 @@ import java.util.ArrayDeque;
  * counts such a burst again after a minute, which is too late for a robot that floods, so a guard does so sooner.
  */
 public final class GuardWindow {
-    /** A burst counts again after this time, once this many further reports have had events. */
-    private static final long FLOOD_MILLIS = 10_000;
-
+    /** A burst counts again once this many further reports have had events. */
     private static final int FLOOD_REPORT_COUNT = 3;
+
     private static final long NEVER = Long.MIN_VALUE / 4;
 
     private final LocalGuard guard;
@@ -33,7 +33,8 @@ public final class GuardWindow {
             return false;
         }
         boolean incident = endMillis - lastEventMillis >= Debounce.MAX_MILLIS
-                || (++burstReportCount >= FLOOD_REPORT_COUNT && endMillis - lastIncidentMillis >= FLOOD_MILLIS);
+                || (++burstReportCount >= FLOOD_REPORT_COUNT
+                        && endMillis - lastIncidentMillis >= HoldLimits.MIN_INCIDENT_GAP_MILLIS);
         lastEventMillis = Math.max(lastEventMillis, endMillis);
         return incident && addIncident(endMillis);
     }

@@ -54,7 +54,7 @@ final class HoldKeeper {
                 .findFirst();
         if (equivalent.isEmpty()) {
             state.addHold(hold);
-            windows.removeIf(window -> window.getGuard().getModelId() == ModelDigests.toModelId(digest));
+            windows.removeIf(window -> window.getGuard().getDigest().equals(digest));
             LOG.warn("Placed a hold on model {}: {}", digest, describeHold(hold));
         }
         return new HoldResult(isAlertOnly(hold) ? Outcome.ALERT_ONLY : Outcome.HELD, equivalent.orElse(hold));
@@ -117,7 +117,7 @@ final class HoldKeeper {
         }
         windows.removeIf(window -> !guards.contains(window.getGuard()));
         for (LocalGuard guard : guards) {
-            if (guard.getModelId() == modelId && update.test(getWindow(guard))) {
+            if (ModelDigests.toModelId(guard.getDigest()) == modelId && update.test(getWindow(guard))) {
                 return placeGuardHold(guard);
             }
         }
@@ -135,14 +135,12 @@ final class HoldKeeper {
     }
 
     private boolean placeGuardHold(LocalGuard guard) {
-        Optional<String> digest = HoldRules.streamAssignedDigests(state.getState())
-                .filter(assigned -> ModelDigests.toModelId(assigned) == guard.getModelId())
-                .filter(assigned ->
-                        HoldRules.listHolds(state.getState(), assigned).isEmpty())
-                .findFirst();
-        digest.ifPresent(held -> placeHold(
+        if (!HoldRules.listHolds(state.getState(), guard.getDigest()).isEmpty()) {
+            return false;
+        }
+        placeHold(
                 Hold.newBuilder()
-                        .setDigest(held)
+                        .setDigest(guard.getDigest())
                         .setSource(Hold.Source.SOURCE_LOCAL_GUARD)
                         .setMetric(guard.getMetric())
                         .setReason("a local guard counted %d %s of %s within %d s"
@@ -152,7 +150,7 @@ final class HoldKeeper {
                                         guard.getMetric(),
                                         guard.getWindowSeconds()))
                         .build(),
-                null));
-        return digest.isPresent();
+                null);
+        return true;
     }
 }

@@ -302,7 +302,7 @@ public final class FrameSender {
                 statusSent = true;
                 frame.setStatus(status.toBuilder().mergeFrom(installation).setSequence(statusSequence));
             }
-            holds.moveHoldsTo(frame);
+            holds.moveHoldsTo(frame, nowMillis);
             lastNonce = Math.max(lastNonce + 1, (nowMillis - startMillis) << NONCE_COUNTER_BITS);
             output.accept(encoder.finishFrame(frame.setLeaseNonce(lastNonce), nowMillis));
         }

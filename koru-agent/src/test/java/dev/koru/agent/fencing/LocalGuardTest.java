@@ -6,7 +6,6 @@ import static dev.koru.agent.SimulatedRobot.NORMAL_REPORT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.agent.SingleRobotFixture;
-import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.MetricReading;
 import dev.koru.protocol.wire.Hold;
@@ -112,7 +111,7 @@ class LocalGuardTest extends SingleRobotFixture {
     private void publishGuard(String metric) {
         cluster.publishState(cluster.directive.getDesired().toBuilder()
                 .addLocalGuards(LocalGuard.newBuilder()
-                        .setModelId(ModelDigests.toModelId(MODEL_B.getDigest()))
+                        .setDigest(MODEL_B.getDigest())
                         .setMetric(metric)
                         .setCount(2)
                         .setWindowSeconds(600))

@@ -1,10 +1,15 @@
 package dev.koru.api.endpoint;
 
+import static dev.koru.api.access.Role.OPERATOR;
 import static dev.koru.api.access.Role.VIEWER;
+import static dev.koru.api.endpoint.Endpoint.Kind.ACTION;
 import static dev.koru.api.endpoint.Endpoint.Kind.READ;
 
+import dev.koru.api.robot.HoldList;
+import dev.koru.api.robot.HoldQuery;
 import dev.koru.api.robot.LiveRobotPage;
 import dev.koru.api.robot.LiveRobotQuery;
+import dev.koru.api.robot.ReleaseRequest;
 import dev.koru.api.robot.RobotCounts;
 import dev.koru.api.robot.RobotCountsQuery;
 import dev.koru.api.robot.RobotTimeline;
@@ -32,6 +37,15 @@ public final class RobotEndpoints {
             WorstRobotQuery.class,
             WorstRobot.class,
             "List the robots with the most events on a rollout's model");
+    public static final Endpoint<HoldQuery, HoldList> LIST_HOLDS = Endpoint.of(
+            READ, "/holds", VIEWER, HoldQuery.class, HoldList.class, "List the holds that robots have reported");
+    public static final Endpoint<ReleaseRequest, HoldList> RELEASE_HOLDS = Endpoint.of(
+            ACTION,
+            "/holds/release",
+            OPERATOR,
+            ReleaseRequest.class,
+            HoldList.class,
+            "Return held robots to their model");
 
     private RobotEndpoints() {}
 }

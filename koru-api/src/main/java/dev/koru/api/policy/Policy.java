@@ -2,10 +2,12 @@ package dev.koru.api.policy;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.koru.api.Validation;
 import dev.koru.api.json.Json;
+import dev.koru.api.rollout.GuardSpec;
 import dev.koru.api.rollout.StageSpec;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param shadowTokens tokens that may start a rollout in shadow mode or without probes
  * @param allowSelfApproval whether the token that started a rollout may approve its stages
  * @param appliesToAdmins whether admins are bound too. They can always change the policy
+ * @param localGuards guards of every active or watched rollout, beside its own
  */
 public record Policy(
         @JsonSetter(nulls = Nulls.SET, contentNulls = Nulls.FAIL)
@@ -38,7 +41,8 @@ public record Policy(
         List<String> overrideTokens,
         List<String> shadowTokens,
         boolean allowSelfApproval,
-        boolean appliesToAdmins) {
+        boolean appliesToAdmins,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<GuardSpec> localGuards) {
     /**
      * The conditions on one stage.
      *
@@ -72,6 +76,7 @@ public record Policy(
         maxWarmUpSeconds =
                 requireNonNullElse(maxWarmUpSeconds, Duration.ofMinutes(10).toSeconds());
         minWatchSeconds = requireNonNullElse(minWatchSeconds, Duration.ofDays(1).toSeconds());
+        GuardSpec.checkCount(localGuards);
         StageSpec.checkRateRatio("max_rate_ratio", maxRateRatio);
         Validation.requireRange("max_warm_up_seconds", maxWarmUpSeconds, 0, MAX_DURATION_SECONDS);
         Validation.requireRange("min_watch_seconds", minWatchSeconds, 0, MAX_DURATION_SECONDS);

@@ -2,6 +2,7 @@ package dev.koru.api.rollout;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.koru.api.Validation;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxSwitches limit on a cohort's model switches in 7 days; 60 if absent
  * @param criticalEvents events of which a number on the new model rolls the rollout back
  * @param takeOver whether the targets may be taken from active rollouts
+ * @param localGuards rules by which a robot leaves the model by itself, beside the policy's; if absent, two failures of the model or two critical events of one metric in 600 s
  */
 public record RolloutSpec(
         String name,
@@ -45,7 +47,10 @@ public record RolloutSpec(
         @JsonSetter(nulls = Nulls.SET) Long watchSeconds,
         @JsonSetter(nulls = Nulls.SET) Integer maxSwitches,
         List<CriticalEvent> criticalEvents,
-        boolean takeOver) {
+        boolean takeOver,
+
+        @JsonSetter(nulls = Nulls.SET, contentNulls = Nulls.FAIL) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+        List<GuardSpec> localGuards) {
 
     public static final int MAX_STAGE_COUNT = 16;
     private static final long DEFAULT_WATCH_SECONDS = Duration.ofDays(7).toSeconds();
@@ -82,6 +87,7 @@ public record RolloutSpec(
                 "watch_seconds", watchSeconds, 0, Duration.ofDays(365).toSeconds());
         Validation.requireRange("max_switches", maxSwitches, 10, 10_000);
         validateStages(stages);
+        GuardSpec.checkCount(requireNonNullElse(localGuards, List.of()));
     }
 
     /** Creates a specification with the default warm-up, probes, watch and switch limit. */
@@ -110,7 +116,8 @@ public record RolloutSpec(
                 DEFAULT_WATCH_SECONDS,
                 DEFAULT_MAX_SWITCHES,
                 List.of(),
-                false);
+                false,
+                null);
     }
 
     /** Creates a specification for the whole fleet with all metrics. */
@@ -119,6 +126,14 @@ public record RolloutSpec(
     }
 
     public RolloutSpec withName(String newName) {
+        return createCopy(newName, localGuards);
+    }
+
+    public RolloutSpec withLocalGuards(List<GuardSpec> guards) {
+        return createCopy(name, guards);
+    }
+
+    private RolloutSpec createCopy(String newName, @Nullable List<GuardSpec> guards) {
         return new RolloutSpec(
                 newName,
                 model,
@@ -134,7 +149,8 @@ public record RolloutSpec(
                 watchSeconds,
                 maxSwitches,
                 criticalEvents,
-                takeOver);
+                takeOver,
+                guards);
     }
 
     private static void validateStages(List<StageSpec> stages) {

@@ -30,12 +30,14 @@ import picocli.CommandLine.Parameters;
 /** The {@code koru robot} command group. */
 @Command(
         name = "robot",
-        description = "Show what robots run, and why one is stuck.",
+        description = "Show what robots run and why one is stuck, and release holds.",
         subcommands = {
             RobotCommand.Summary.class,
             RobotCommand.ListRobots.class,
             RobotCommand.Timeline.class,
-            RobotCommand.Worst.class
+            RobotCommand.Worst.class,
+            HoldCommands.ListHolds.class,
+            HoldCommands.Release.class
         })
 public final class RobotCommand {
     private static String formatRobots(List<LiveRobot> robots) {

@@ -4,8 +4,12 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.koru.api.ApiException;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.ModelEndpoints;
+import dev.koru.api.endpoint.RobotEndpoints;
 import dev.koru.api.model.ModelDownloads;
+import dev.koru.api.robot.HoldList;
+import dev.koru.api.robot.HoldQuery;
 import dev.koru.cli.common.DownloadText;
+import dev.koru.cli.common.HoldText;
 import dev.koru.cli.common.TextFormats;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -15,16 +19,43 @@ import picocli.CommandLine.Command;
 final class StatusCommand extends RolloutTargetCommand {
     private static final int MAX_SITE_COUNT = 5;
 
-    /** {@code downloads} is absent unless the rollout is active and its partitions answer. */
+    /** {@code downloads} is absent unless the rollout is active and its partitions answer, and {@code holds} unless the controllers list them. */
     record Status(
-            @JsonUnwrapped RolloutReport report, @Nullable ModelDownloads downloads) {}
+            @JsonUnwrapped RolloutReport report,
+            @Nullable ModelDownloads downloads,
+            @Nullable HoldList holds) {}
 
     @Override
     protected void execute(KoruClient client) {
         RolloutReport report = RolloutReport.fetchReport(client, rollout);
         output.printResult(
-                new Status(report, fetchDownloads(client, report)),
-                status -> RolloutText.formatReport(report, client) + formatDownloads(status.downloads()));
+                new Status(report, fetchDownloads(client, report), fetchHolds(client, report)),
+                status -> RolloutText.formatReport(report, client)
+                        + formatDownloads(status.downloads())
+                        + formatHolds(status.holds()));
+    }
+
+    private static @Nullable HoldList fetchHolds(KoruClient client, RolloutReport report) {
+        try {
+            return client.withRetryTimeout(Duration.ZERO)
+                    .call(
+                            RobotEndpoints.LIST_HOLDS,
+                            new HoldQuery(report.status().modelDigest(), null, null));
+        } catch (ApiException unavailableOrUnsupported) {
+            return null;
+        }
+    }
+
+    private static String formatHolds(@Nullable HoldList holds) {
+        if (holds == null || holds.robotCount() == 0) {
+            return "";
+        }
+        return TextFormats.formatSection(
+                "Held off this model (" + HoldText.formatTotal(holds) + "; see koru robot holds)",
+                holds.groups().stream()
+                        .limit(MAX_SITE_COUNT)
+                        .map(group -> group.site() + ": " + HoldText.formatRobots(group) + ": " + group.reason())
+                        .toList());
     }
 
     private static @Nullable ModelDownloads fetchDownloads(KoruClient client, RolloutReport report) {

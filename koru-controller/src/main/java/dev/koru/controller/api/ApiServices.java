@@ -11,6 +11,7 @@ import dev.koru.api.model.ModelApi;
 import dev.koru.api.model.UploadApi;
 import dev.koru.api.policy.PolicyApi;
 import dev.koru.api.report.ReportApi;
+import dev.koru.api.robot.HoldApi;
 import dev.koru.api.robot.RobotApi;
 import dev.koru.api.rollout.RolloutApi;
 import dev.koru.api.webhook.WebhookApi;
@@ -25,6 +26,7 @@ public record ApiServices(
         ReportApi reports,
         MetricApi metrics,
         RobotApi robots,
+        HoldApi holds,
         ClusterApi cluster,
         AccessApi access,
         EnrollmentApi enrollment,

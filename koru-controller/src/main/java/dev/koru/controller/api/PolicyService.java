@@ -16,6 +16,7 @@ import dev.koru.controller.proto.SigningKeyRecord;
 import dev.koru.controller.proto.StoredPolicy;
 import dev.koru.controller.state.AccessControl;
 import dev.koru.controller.state.Enrollments;
+import dev.koru.controller.state.LocalGuards;
 import dev.koru.controller.state.Metrics;
 import dev.koru.controller.state.SigningKeys;
 import dev.koru.controller.state.StoredDocuments;
@@ -99,6 +100,9 @@ public final class PolicyService implements PolicyApi {
 
     private static void checkNames(ControllerState state, Policy policy) {
         policy.requiredMetrics().forEach(name -> Metrics.getDefinition(state, name));
+        if (!policy.localGuards().isEmpty()) {
+            LocalGuards.checkGuards(state, policy.localGuards());
+        }
         Stream.concat(policy.overrideTokens().stream(), policy.shadowTokens().stream())
                 .forEach(name -> Validation.require(
                         AccessControl.findToken(state, name).isPresent(),

@@ -10,6 +10,7 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StoredSpec;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Lineages;
+import dev.koru.controller.state.LocalGuards;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.StartValidator;
 import dev.koru.controller.state.StoredDocuments;
@@ -40,6 +41,9 @@ final class RolloutPlanner {
         Validation.require(
                 lastStage.maxFleetRateRatio() == null && lastStage.maxClassRateRatio() == null,
                 "the last stage has no controls, so it cannot test max_fleet_rate_ratio or max_class_rate_ratio; state the limit in an earlier stage");
+        if (spec.localGuards() != null) {
+            LocalGuards.checkGuards(state, spec.localGuards());
+        }
         spec.freezeWindows().forEach(window -> Cohorts.checkSites(table, window.sites()));
         targets = Cohorts.selectCohorts(state.getInventory(), spec.selector());
         for (int cohortId = 0; cohortId < table.getCohortsCount(); cohortId++) {

@@ -135,6 +135,8 @@ final class TokenScope {
                         Cohorts.toSet(command.getChangePrefetches().getAdded().getCohortIdsList()),
                         Cohorts.toSet(
                                 command.getChangePrefetches().getCancelled().getCohortIdsList())));
+            case RELEASE_HOLDS ->
+                Optional.of(Cohorts.toSet(command.getReleaseHolds().getCohortIdsList()));
             case SET_BASELINE ->
                 Optional.of(Cohorts.toSet(command.getSetBaseline().getCohortIdsList()));
             case START_ROLLOUT ->

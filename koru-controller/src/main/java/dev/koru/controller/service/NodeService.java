@@ -54,6 +54,7 @@ public final class NodeService {
     private final NodeCaller nodes;
     private final PartitionCaller partitions;
     private final RecoveryHandler recovery;
+    private final HoldReceiver holds;
     private final ViewBuilder viewBuilder = new ViewBuilder();
     private final OrderReceipts receipts;
     private final Map<NodeSession, Contact> subscribers = new LinkedHashMap<>();
@@ -82,6 +83,7 @@ public final class NodeService {
         this.nodes = nodes;
         replica.setStoredStateListener(gateRunner::onState);
         recovery = new RecoveryHandler(replica);
+        holds = new HoldReceiver(replica);
         receipts = new OrderReceipts(() -> context.directory().getNodeNames(Topology.Node::getGateway));
         nodeName = context.nodeName();
         diskProblem = context.diskHealth()::getProblem;
@@ -170,6 +172,7 @@ public final class NodeService {
             }
             case SUPERSEDED_VIEW -> recovery.recoverRevocations(request.getSupersededView());
             case PROMOTION_REPORTS -> recovery.savePromotions(session, request.getPromotionReports());
+            case HOLD_REPORTS -> holds.saveHolds(session, request.getHoldReports());
             case ADMIN_TOKEN_SHA256 -> recovery.createAdminToken(session, request.getAdminTokenSha256());
             case PARTITION_REQUEST ->
                 partitions

@@ -12,6 +12,7 @@ import dev.koru.controller.state.FormerCohorts;
 import dev.koru.controller.state.Metrics;
 import dev.koru.controller.state.MoveHistory;
 import dev.koru.controller.state.RecoveryControl;
+import dev.koru.controller.state.ReportedHolds;
 import dev.koru.controller.state.ReturnedRollouts;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.count.CriticalMetrics;
@@ -40,9 +41,13 @@ final class ViewBuilder {
         boolean sameInventory = state.getInventory().equals(previousState.getInventory());
         boolean sameAssignments = unchanged
                 && sameInventory
+                && state.getAccess()
+                        .getPolicy()
+                        .equals(previousState.getAccess().getPolicy())
                 && state.getPrefetchesList().equals(previousState.getPrefetchesList())
                 && ((state.getPrefetchesCount() == 0 && state.getOtherComponentsCount() == 0)
                         || state.getModelsList().equals(previousState.getModelsList()));
+        boolean sameReleases = ReportedHolds.hasSameReleases(previousState, state);
         previousState = state;
         view = new ClusterView(
                 state.getStamp(),
@@ -53,7 +58,10 @@ final class ViewBuilder {
                 unchanged ? view.rollouts() : buildMonitoredRollouts(state),
                 RecoveryControl.describeRevocations(state),
                 sameInventory ? view.retiredRobots() : listRetiredRobots(state.getInventory()),
-                sameInventory ? view.recentMoves() : MoveHistory.listRecentMoves(state));
+                sameInventory ? view.recentMoves() : MoveHistory.listRecentMoves(state),
+                sameReleases
+                        ? view.robotOverrides()
+                        : ReportedHolds.listReleases(state).build());
         return view;
     }
 

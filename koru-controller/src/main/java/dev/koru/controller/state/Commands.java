@@ -85,7 +85,7 @@ public final class Commands {
         transaction.forEachComponent(scoped -> RevokedFallbacks.removeFromState(state.getSettings(), scoped));
         RequirementControl.rollBackDependents(transaction);
         AuditLog.appendRecord(transaction.getState(), command);
-        return transaction.getState().build();
+        return HoldControl.removeObsoleteHolds(state, transaction.getState().build());
     }
 
     private static void applyBody(Transaction transaction, Command command) {
@@ -138,6 +138,8 @@ public final class Commands {
             case RECORD_PROMOTIONS ->
                 transaction.forEachComponent(
                         scoped -> ReportedPromotions.recordReports(scoped.getState(), command.getRecordPromotions()));
+            case RECORD_HOLDS -> HoldRecorder.recordHolds(transaction, command.getRecordHolds());
+            case RELEASE_HOLDS -> HoldControl.releaseForOperator(transaction, command.getReleaseHolds());
             case BODY_NOT_SET -> {}
         }
     }

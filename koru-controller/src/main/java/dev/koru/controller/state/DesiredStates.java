@@ -189,6 +189,7 @@ public final class DesiredStates {
     private static void addRolloutModel(
             ControllerStateOrBuilder state, Participation participation, DesiredState.Builder desired) {
         RolloutRecord rollout = state.getRollouts(participation.rolloutIndex);
+        desired.addAllLocalGuards(LocalGuards.listGuards(state, rollout));
         if (Rollouts.hasModel(rollout, desired.getKnownGood().getDigest())) {
             return;
         }

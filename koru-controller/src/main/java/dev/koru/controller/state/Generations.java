@@ -68,7 +68,10 @@ public final class Generations {
                 .build();
         Transaction transaction = new Transaction(lastKnownState, command);
         ControllerState.Builder state = transaction.getState();
-        state.setStamp(createFirstStamp(generation)).clearStagedFragments().clearAnnouncedModels();
+        state.setStamp(createFirstStamp(generation))
+                .clearStagedFragments()
+                .clearSiteHolds()
+                .clearAnnouncedModels();
         RecoveryControl.recordRecoveredStamp(state, last);
         transaction.forEachComponent(Generations::endActiveRollouts);
         lastKnownState.getRolloutsList().stream()

@@ -9,9 +9,10 @@ import com.google.protobuf.Message;
 import java.util.List;
 import java.util.Map;
 
-/** Converts between JSON trees and messages with the same field names. A null value is an absent optional field. */
+/** Converts between JSON trees and messages with the same field names. A null value is an absent optional field. An optional array is a message with the one field {@code elements}. */
 public final class MessageTrees {
     private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+    private static final String ARRAY_FIELD = "elements";
 
     private MessageTrees() {}
 
@@ -47,7 +48,11 @@ public final class MessageTrees {
 
     private static Object toValue(JsonNode node, Message.Builder parent, FieldDescriptor field) {
         return switch (field.getJavaType()) {
-            case MESSAGE -> mergeTree(node, parent.newBuilderForField(field)).build();
+            case MESSAGE ->
+                mergeTree(
+                                node.isArray() ? NODES.objectNode().set(ARRAY_FIELD, node) : node,
+                                parent.newBuilderForField(field))
+                        .build();
             case STRING -> node.asText();
             case BOOLEAN -> node.asBoolean();
             case INT -> node.asInt();
@@ -59,7 +64,10 @@ public final class MessageTrees {
 
     private static JsonNode toNode(Object value, FieldDescriptor field) {
         return switch (field.getJavaType()) {
-            case MESSAGE -> toTree((Message) value);
+            case MESSAGE -> {
+                ObjectNode tree = toTree((Message) value);
+                yield tree.has(ARRAY_FIELD) ? tree.get(ARRAY_FIELD) : tree;
+            }
             case STRING -> NODES.textNode((String) value);
             case BOOLEAN -> NODES.booleanNode((Boolean) value);
             case INT -> NODES.numberNode((Integer) value);

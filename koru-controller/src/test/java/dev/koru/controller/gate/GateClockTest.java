@@ -229,6 +229,7 @@ class GateClockTest {
                 watchSeconds,
                 null,
                 List.of(new RolloutSpec.CriticalEvent("crash", 1)),
-                false);
+                false,
+                null);
     }
 }

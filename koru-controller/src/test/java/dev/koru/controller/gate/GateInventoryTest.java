@@ -179,7 +179,8 @@ class GateInventoryTest {
                 null,
                 null,
                 List.of(),
-                true));
+                true,
+                null));
         cluster.runSeconds(10);
         assertThat(listGateActions()).containsExactly("rollout.draw");
     }

@@ -142,7 +142,8 @@ class RolloutDriverTest {
                 null,
                 null,
                 criticalEvents,
-                false));
+                false,
+                null));
     }
 
     private void advanceRelease() {

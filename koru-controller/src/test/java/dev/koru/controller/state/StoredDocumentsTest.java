@@ -85,9 +85,9 @@ class StoredDocumentsTest {
             JavaType type = property.getPrimaryType();
             JavaType elementType = type.isCollectionLikeType() ? type.getContentType() : type;
             if (elementType.isRecordType()) {
-                assertSameFields(
-                        elementType.getRawClass(),
-                        message.findFieldByName(property.getName()).getMessageType());
+                Descriptor stored = message.findFieldByName(property.getName()).getMessageType();
+                FieldDescriptor elements = stored.findFieldByName("elements");
+                assertSameFields(elementType.getRawClass(), elements == null ? stored : elements.getMessageType());
             }
         }
     }

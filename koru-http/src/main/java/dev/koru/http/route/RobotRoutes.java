@@ -1,13 +1,16 @@
 package dev.koru.http.route;
 
 import dev.koru.api.endpoint.RobotEndpoints;
+import dev.koru.api.robot.HoldApi;
 import dev.koru.api.robot.RobotApi;
 
-/** Connects the {@link RobotEndpoints} to the {@link RobotApi}. */
+/** Connects the {@link RobotEndpoints} to the {@link RobotApi} and the {@link HoldApi}. */
 final class RobotRoutes {
     private RobotRoutes() {}
 
-    static void bindEndpoints(EndpointRouter router, RobotApi robots) {
+    static void bindEndpoints(EndpointRouter router, RobotApi robots, HoldApi holds) {
+        router.bind(RobotEndpoints.LIST_HOLDS, call -> holds.listHolds(call.request()));
+        router.bind(RobotEndpoints.RELEASE_HOLDS, call -> holds.releaseHolds(call.context(), call.request()));
         router.bindList(RobotEndpoints.COUNT_ROBOTS, call -> robots.countRobots(call.request()));
         router.bind(RobotEndpoints.LIST_LIVE_ROBOTS, call -> robots.listRobots(call.request()));
         router.bind(RobotEndpoints.GET_TIMELINE, call -> robots.getTimeline(call.request()));

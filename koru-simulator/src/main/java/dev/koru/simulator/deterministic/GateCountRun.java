@@ -116,7 +116,8 @@ final class GateCountRun {
                 CRITICAL_METRICS.stream()
                         .map(metric -> new RolloutSpec.CriticalEvent(metric, CRITICAL_COUNT))
                         .toList(),
-                false);
+                false,
+                null);
         client.mutate((api, context) -> api.rollouts().startRollout(context, spec));
         simulation.runFor(Duration.ofSeconds(5));
     }

@@ -17,6 +17,7 @@ import dev.koru.agent.storage.MemoryStorage;
 import dev.koru.protocol.Components;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.wire.Hold;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.NodeAddress;
@@ -217,6 +218,11 @@ public final class SimulatedRobot {
     /** Delivers the last directive and the withheld grants of the epoch in which {@link #delayCommands} was called. */
     public void deliverDelayedCommands() {
         boot.ifPresent(current -> current.tap().deliverDelayedCommands(current.eventLoop()));
+    }
+
+    /** Places a hold, as {@code koru agent revert} or a site node does. */
+    public void placeHold(Hold request) {
+        boot.ifPresent(current -> current.agent().placeHold(request));
     }
 
     public void crashControlProcess() {

@@ -51,7 +51,8 @@ abstract class LargeFleetFixture {
                 3600L,
                 60,
                 criticalEvents,
-                false);
+                false,
+                null);
         client.mutate((api, context) -> api.rollouts().startRollout(context, spec));
         simulation.runFor(Duration.ofMinutes(1));
         assertThat(countRobotsOn(model)).isGreaterThan(20);
