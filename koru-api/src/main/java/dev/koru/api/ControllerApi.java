@@ -13,6 +13,7 @@ import dev.koru.api.report.ReportApi;
 import dev.koru.api.robot.HoldApi;
 import dev.koru.api.robot.RobotApi;
 import dev.koru.api.rollout.RolloutApi;
+import dev.koru.api.trust.TrustApi;
 import dev.koru.api.webhook.WebhookApi;
 
 /**
@@ -48,6 +49,8 @@ public interface ControllerApi {
     EnrollmentApi enrollment();
 
     PolicyApi policy();
+
+    TrustApi trust();
 
     WebhookApi webhooks();
 }

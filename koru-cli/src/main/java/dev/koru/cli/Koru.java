@@ -3,10 +3,12 @@ package dev.koru.cli;
 import dev.koru.agent.command.AgentCommand;
 import dev.koru.api.Times;
 import dev.koru.cli.access.AuditCommand;
+import dev.koru.cli.access.EmergencyKeyCommand;
 import dev.koru.cli.access.EnrollmentCommand;
 import dev.koru.cli.access.PolicyCommand;
 import dev.koru.cli.access.SigningKeyCommand;
 import dev.koru.cli.access.TokenCommand;
+import dev.koru.cli.access.TrustCommand;
 import dev.koru.cli.cluster.ClusterCommand;
 import dev.koru.cli.common.ExitCodes;
 import dev.koru.cli.fleet.FleetCommand;
@@ -58,6 +60,8 @@ public final class Koru {
             "robot",
             "rollout",
             "token",
+            "trust",
+            "emergency-key",
             "webhook");
 
     @Option(
@@ -150,6 +154,8 @@ public final class Koru {
         groups.put("metric", MetricCommand.class);
         groups.put("robot", RobotCommand.class);
         groups.put("token", TokenCommand.class);
+        groups.put("trust", TrustCommand.class);
+        groups.put("emergency-key", EmergencyKeyCommand.class);
         groups.put("policy", PolicyCommand.class);
         groups.put("signing-key", SigningKeyCommand.class);
         groups.put("enrollment", EnrollmentCommand.class);

@@ -7,13 +7,13 @@ import dev.koru.runtime.Connection;
 import dev.koru.runtime.ConnectionListener;
 import java.util.List;
 
-/** Lets a node without the controller role learn the current controllers, after all those that it knows were replaced. */
+/** Lets a node without the controller role learn the current controllers, after all those that it knows were replaced. It also receives rotated keys. */
 public final class AnnouncementListener implements ConnectionListener<ControllerRequest> {
-    private final NodeDirectory directory;
+    private final NodeContext context;
     private final Connection<ControllerResponse> connection;
 
-    private AnnouncementListener(NodeDirectory directory, Connection<ControllerResponse> connection) {
-        this.directory = directory;
+    private AnnouncementListener(NodeContext context, Connection<ControllerResponse> connection) {
+        this.context = context;
         this.connection = connection;
     }
 
@@ -24,14 +24,18 @@ public final class AnnouncementListener implements ConnectionListener<Controller
                 .listen(
                         Services.CONTROLLER,
                         List.of(context.environment().createEventLoop("announcements")),
-                        connection -> new AnnouncementListener(context.directory(), connection));
+                        connection -> new AnnouncementListener(context, connection));
     }
 
     @Override
     public void onMessage(ControllerRequest request) {
         if (request.hasLeaderAnnouncement()) {
-            directory.acceptAnnouncement(request.getLeaderAnnouncement());
+            context.directory().acceptAnnouncement(request.getLeaderAnnouncement());
             connection.send(ControllerResponse.getDefaultInstance());
+        } else if (request.hasNodeKeys()) {
+            context.trust()
+                    .installKeys(request.getNodeKeys())
+                    .thenAcceptAsync(connection::send, connection.getEventLoop());
         } else {
             connection.close();
         }

@@ -204,6 +204,7 @@ public final class ControllerClient {
                 if (!Stamps.isOlder(replicaView.stamp(), view.stamp())) {
                     context.directory().update(replicaView.stamp(), replicaView.topology());
                 }
+                context.trust().acceptSettings(replicaView.settings());
                 adoptView(replicaView);
             } else if (response.hasStoredView()) {
                 // The replica's disk may be old, so the directory keeps its topology.

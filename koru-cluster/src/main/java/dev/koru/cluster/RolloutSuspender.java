@@ -9,6 +9,7 @@ import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.Network;
 import dev.koru.runtime.NodeAddress;
+import dev.koru.security.ClusterAuthority;
 import dev.koru.security.Identity;
 import dev.koru.security.OrderSignatures;
 import java.io.IOException;
@@ -24,7 +25,11 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
-/** The operator's side of an emergency stop: finds the rollout through any gateway, and sends the signed order to all of them. */
+/**
+ * The operator's side of an emergency stop: finds the rollout through any gateway, and sends the signed order to all of them.
+ *
+ * @param operator the operator key, or an emergency key, for which the gateways sign the order
+ */
 public record RolloutSuspender(Network network, EventLoop eventLoop, Identity operator) {
     /** How long the other gateways may take once one knows the rollout. Its view can precede a restore. */
     private static final Duration NEWER_VIEW_TIMEOUT = Duration.ofMillis(250);
@@ -56,9 +61,13 @@ public record RolloutSuspender(Network network, EventLoop eventLoop, Identity op
                 })
                 .thenAccept(responses -> {
                     selectMatch.run();
+                    responses.values().stream()
+                            .filter(response -> !response.getError().isEmpty())
+                            .forEach(response ->
+                                    match.completeExceptionally(new IllegalArgumentException(response.getError())));
                     match.completeExceptionally(
                             responses.isEmpty()
-                                    ? new IOException("no gateway is reachable")
+                                    ? new IOException("no gateway is reachable, or none trusts this key")
                                     : new IllegalArgumentException(
                                             "no reachable gateway knows an active rollout named " + rollout));
                 });
@@ -87,6 +96,13 @@ public record RolloutSuspender(Network network, EventLoop eventLoop, Identity op
     }
 
     private SuspendRequest createRequest(SuspendResponse status, SuspendResponse.Rollout target, String reason) {
+        if (!operator.getName().equals(ClusterAuthority.OPERATOR_NAME)) {
+            return SuspendRequest.newBuilder()
+                    .setSuspension(SuspendRequest.Suspension.newBuilder()
+                            .setRolloutId(target.getRolloutId())
+                            .setReason(reason))
+                    .build();
+        }
         RevertOrder.Builder order = RevertOrders.createSuspension(
                 status.getClusterId(),
                 target.getComponent(),
@@ -106,7 +122,9 @@ public record RolloutSuspender(Network network, EventLoop eventLoop, Identity op
         return CompletableFuture.allOf(gateways.stream()
                         .map(gateway -> SuspendClient.send(network, eventLoop, Services.SUSPEND, gateway, request)
                                 .thenAccept(response -> {
-                                    responses.put(gateway.name(), response);
+                                    if (!response.getLacksRollout()) {
+                                        responses.put(gateway.name(), response);
+                                    }
                                     listener.accept(response);
                                 }))
                         .toArray(CompletableFuture<?>[]::new))

@@ -22,6 +22,7 @@ import dev.koru.controller.api.ReportService;
 import dev.koru.controller.api.RequestExecutor;
 import dev.koru.controller.api.RobotService;
 import dev.koru.controller.api.RolloutService;
+import dev.koru.controller.api.TrustService;
 import dev.koru.controller.api.UploadService;
 import dev.koru.controller.api.WebhookService;
 import dev.koru.controller.gate.FreezeDriver;
@@ -49,6 +50,7 @@ import dev.koru.controller.service.LocalObservation;
 import dev.koru.controller.service.NodeService;
 import dev.koru.controller.service.ObservedGeneration;
 import dev.koru.controller.service.ReplicaReplacer;
+import dev.koru.controller.service.TrustChainRestorer;
 import dev.koru.controller.state.Generations;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.controller.state.SurvivingState;
@@ -185,6 +187,7 @@ public final class Controller {
         gateRunner.start();
         new FreezeDriver(environment, replica).start();
         FeatureLevelRaiser.start(replica, service, nodes);
+        TrustChainRestorer.start(context, replica);
         ReplicaReplacer.start(replica, service, partitions);
         LeadershipTransfer.start(replica, tracker, nodes);
         ObservedGeneration.start(environment, replica, service);
@@ -229,8 +232,9 @@ public final class Controller {
                         new HoldService(requests),
                         new ClusterService(context, requests, observer, nodes, partitions, modelCopies, modelStore),
                         new AccessService(requests, tokenCache),
-                        new EnrollmentService(requests, partitions, context.trustRoots(), options.robotAuthority()),
-                        new PolicyService(requests, context.trustRoots()),
+                        new EnrollmentService(requests, partitions, context.trust()),
+                        new PolicyService(requests, context::trustRoots),
+                        new TrustService(context, requests, nodes, partitions),
                         new WebhookService(requests)));
     }
 

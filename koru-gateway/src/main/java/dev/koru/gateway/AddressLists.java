@@ -1,5 +1,6 @@
 package dev.koru.gateway;
 
+import dev.koru.cluster.ClusterView;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.ClusterAddresses;
 import dev.koru.protocol.wire.SiteCache;
@@ -10,15 +11,24 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The addresses that robots learn from the gateway. Thread-safe. */
 final class AddressLists {
+    /** The rate at which robots renew their certificates after a rotation, within a factor of 2. */
+    private static final int RENEWALS_PER_SECOND = 100;
+
     private final ClusterAddresses commonList;
 
     private final Map<Integer, List<SiteCache>> cachesBySiteId;
     private final Map<Integer, ClusterAddresses> siteLists = new ConcurrentHashMap<>();
 
-    AddressLists(Topology topology, Map<Integer, List<SiteCache>> cachesBySiteId) {
+    AddressLists(ClusterView view, Map<Integer, List<SiteCache>> cachesBySiteId) {
         this.cachesBySiteId = cachesBySiteId;
         ClusterAddresses.Builder list = ClusterAddresses.newBuilder();
-        for (Topology.Node node : topology.getNodesList()) {
+        if (view.settings().hasTrustChain()) {
+            // The rounding keeps most imports from changing the list.
+            list.setTrustVersion(view.settings().getTrustChain().getDocumentsCount())
+                    .setRenewalWindowSeconds(
+                            Integer.highestOneBit(view.fleet().getRobotNamesCount() / RENEWALS_PER_SECOND));
+        }
+        for (Topology.Node node : view.topology().getNodesList()) {
             ClusterAddresses.Address.Builder address = ClusterAddresses.Address.newBuilder()
                     .setName(node.getName())
                     .setHost(node.getHost())

@@ -64,7 +64,7 @@ final class FleetView {
                 .filter(order -> !settledOrderIds.contains(order.getOrderId()))
                 .toList();
         addresses = new AddressLists(
-                clusterView.topology(),
+                clusterView,
                 clusterView.settings().getSiteCachesList().stream()
                         .collect(Collectors.groupingBy(cache -> findRobot(cache.getRobotName())
                                 .map(Placement::siteId)

@@ -8,6 +8,8 @@ import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.SuspendRequest;
 import dev.koru.runtime.EventLoop;
+import dev.koru.security.OrderSignatures;
+import dev.koru.security.RootRole;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -75,27 +77,37 @@ final class OrderRelay {
 
     /** Returns whether an order from a robot or an operator may be accepted. Nodes pass on only such orders. Thread-safe. */
     boolean isValid(RevertOrder order) {
+        return hasValidSize(order) && context.isAuthentic(order);
+    }
+
+    /** Another gateway may have accepted an order before its signer was retired. The leader decides on it. */
+    boolean isValidRelay(RevertOrder order) {
+        return isValid(order) || (hasValidSize(order) && context.hasRetiredSigner(order));
+    }
+
+    private static boolean hasValidSize(RevertOrder order) {
         return order.getSerializedSize() <= RevertOrders.MAX_ORDER_BYTES
-                && order.getCommand().isEmpty()
-                && context.isAuthentic(order);
+                && order.getCommand().isEmpty();
     }
 
     /**
-     * Accepts an order that a robot holds. Thread-safe.
+     * Accepts an order that a robot holds. One with a retired signer may be forged, so only that robot obeys it. Thread-safe.
      *
      * @throws IllegalArgumentException if the order is not valid
      */
     void acceptCarriedOrder(RevertOrder order) {
-        if (!isValid(order)) {
+        if (isValid(order)) {
+            eventLoop.execute(() -> acceptOrder(order));
+        } else if (!context.hasRetiredSigner(order)) {
             throw new IllegalArgumentException("a held order is not signed by a node or the operator of this cluster");
         }
-        eventLoop.execute(() -> acceptOrder(order));
     }
 
     /** Delivers {@code order} at once, and acknowledges it to the controllers once it is fsynced. */
     void acceptOrder(RevertOrder order) {
-        if (keeper.addOrder(order)) {
-            sendToControllers(order);
+        RevertOrder acceptable = keeper.getView().knowsOrder(order.getOrderId()) ? order : renewSignature(order);
+        if (keeper.addOrder(acceptable)) {
+            sendToControllers(acceptable);
         }
         keeper.awaitWrite().thenAccept(stored -> {
             if (stored) {
@@ -122,6 +134,13 @@ final class OrderRelay {
                 .flatMap(name -> context.directory().findAddress(name).stream())
                 .forEach(address -> SuspendClient.send(
                         context.environment().getNetwork(), eventLoop, Services.SUSPEND_RELAY, address, request));
+    }
+
+    /** A node that has missed a retirement still signs with its previous identity, which robots would refuse. */
+    private RevertOrder renewSignature(RevertOrder order) {
+        return OrderSignatures.getSignerRole(order) == RootRole.NODE && context.hasRetiredSigner(order)
+                ? context.signOrder(order.toBuilder())
+                : order;
     }
 
     private void sendToControllers(RevertOrder order) {

@@ -3,6 +3,7 @@ package dev.koru.gateway;
 import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.ComponentAssignments;
 import dev.koru.cluster.NodeContext;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.Services;
@@ -14,7 +15,9 @@ import dev.koru.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Receives revert orders from operators and from other gateways. Runs on the gateway's control event loop. */
 record SuspendService(NodeContext context, ViewKeeper keeper, OrderRelay relay, SessionRegistry sessions) {
@@ -26,7 +29,10 @@ record SuspendService(NodeContext context, ViewKeeper keeper, OrderRelay relay, 
                     .listen(service, List.of(eventLoop), connection -> new ConnectionListener<SuspendRequest>() {
                         @Override
                         public void onMessage(SuspendRequest request) {
-                            handleRequest(request).thenAccept(connection::send);
+                            (service.equals(Services.SUSPEND)
+                                            ? handleOperatorRequest(request, connection.getPeerName())
+                                            : handleRequest(request, relay::isValidRelay))
+                                    .thenAccept(connection::send);
                         }
 
                         @Override
@@ -35,9 +41,43 @@ record SuspendService(NodeContext context, ViewKeeper keeper, OrderRelay relay, 
         }
     }
 
-    private CompletableFuture<SuspendResponse> handleRequest(SuspendRequest request) {
+    /** The name of an emergency key is that of a token, with which it is revoked. */
+    private CompletableFuture<SuspendResponse> handleOperatorRequest(SuspendRequest request, String peerName) {
+        if (keeper.getView().getClusterView().revocations().getTokenNamesList().contains(peerName)) {
+            return CompletableFuture.completedFuture(SuspendResponse.newBuilder()
+                    .setError("emergency key '" + peerName + "' is revoked")
+                    .build());
+        }
+        return request.hasSuspension()
+                ? signSuspension(request.getSuspension(), peerName)
+                : handleRequest(request, relay::isValid);
+    }
+
+    /** Robots do not know emergency keys, so the gateway signs. It derives every field but the reason from its view. */
+    private CompletableFuture<SuspendResponse> signSuspension(SuspendRequest.Suspension suspension, String keyName) {
+        ClusterView view = keeper.getView().getClusterView();
+        Optional<SuspendResponse.Rollout> rollout = listRollouts().stream()
+                .filter(known -> known.getRolloutId() == suspension.getRolloutId())
+                .findFirst();
+        if (rollout.isEmpty() || !FeatureLevels.supportsKeyRotation(view.settings())) {
+            return CompletableFuture.completedFuture(
+                    createResponse("").toBuilder().setLacksRollout(true).build());
+        }
+        RevertOrder.Builder order = RevertOrders.createSuspension(
+                        context.clusterId(),
+                        rollout.get().getDigest(),
+                        suspension.getRolloutId(),
+                        suspension.getReason())
+                .setActor(keyName)
+                .setEmergency(true)
+                .setGeneration(view.stamp().getGeneration());
+        return acceptOrders(
+                List.of(context.signOrder(order.setOrderId(RevertOrders.computeId(order)))), relay::isValid);
+    }
+
+    private CompletableFuture<SuspendResponse> handleRequest(SuspendRequest request, Predicate<RevertOrder> isValid) {
         if (request.getOrdersCount() > 0) {
-            return acceptOrders(request.getOrdersList());
+            return acceptOrders(request.getOrdersList(), isValid);
         }
         return CompletableFuture.completedFuture(createResponse(
                 request.getFirstReleaseOrdersCount() == 0
@@ -45,11 +85,11 @@ record SuspendService(NodeContext context, ViewKeeper keeper, OrderRelay relay, 
                         : "this koru command is too old for the gateway; upgrade it"));
     }
 
-    private CompletableFuture<SuspendResponse> acceptOrders(List<RevertOrder> orders) {
+    private CompletableFuture<SuspendResponse> acceptOrders(List<RevertOrder> orders, Predicate<RevertOrder> isValid) {
         List<RevertOrder> newOrders = orders.stream()
                 .filter(order -> !keeper.getView().knowsOrder(order.getOrderId()))
                 .toList();
-        if (!newOrders.stream().allMatch(relay::isValid)) {
+        if (!newOrders.stream().allMatch(isValid)) {
             return CompletableFuture.completedFuture(
                     createResponse("an order must be signed by this cluster's operator key and have at most "
                             + RevertOrders.MAX_ORDER_BYTES + " bytes"));

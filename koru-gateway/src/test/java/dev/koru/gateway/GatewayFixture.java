@@ -1,7 +1,9 @@
 package dev.koru.gateway;
 
+import dev.koru.cluster.DiskHealth;
 import dev.koru.cluster.NodeContext;
 import dev.koru.cluster.NodeDirectory;
+import dev.koru.cluster.NodeTrust;
 import dev.koru.cluster.SuspendClient;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Services;
@@ -27,6 +29,7 @@ import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.MonitoredRollouts;
+import dev.koru.protocol.wire.NodeKeys;
 import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RevertOrder;
@@ -44,6 +47,7 @@ import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.security.ClusterAuthority;
 import dev.koru.security.Credentials;
+import dev.koru.security.NodeKeyring;
 import dev.koru.testkit.SimulatedMachine;
 import dev.koru.testkit.Simulation;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -94,6 +98,7 @@ final class GatewayFixture {
     private Connection<ControllerResponse> counterConnection;
     private int unansweredBatchCount;
     private ViewUpdate view = ViewUpdate.getDefaultInstance();
+    private NodeKeyring keyring = NodeKeyring.fromCredentials(NODE_CREDENTIALS, List.of());
 
     GatewayFixture() {
         Environment server = simulation.addMachine("server").start();
@@ -112,20 +117,28 @@ final class GatewayFixture {
     }
 
     void restartGateway() {
+        Environment environment = gatewayMachine.start();
         try {
             Gateway.start(
                     new NodeContext(
-                            gatewayMachine.start(),
+                            environment,
                             "cluster",
                             "gateway",
                             new NodeDirectory(TOPOLOGY),
-                            NODE_CREDENTIALS),
+                            new NodeTrust(environment, keyring),
+                            DiskHealth.UNPROBED),
                     new SimpleMeterRegistry(),
                     2);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         runForMillis(1000);
+    }
+
+    /** Restarts the gateway with further keys in its credentials. */
+    void installKeys(NodeKeys keys) {
+        keyring = keyring.addStoredKeys(keys);
+        restartGateway();
     }
 
     void runForMillis(long millis) {

@@ -1,24 +1,20 @@
 package dev.koru.http;
 
 import dev.koru.api.ControllerApi;
-import dev.koru.api.client.HttpsTransport;
-import dev.koru.api.client.ServerTrust;
 import dev.koru.api.endpoint.Endpoint;
 import dev.koru.http.route.ApiRoutes;
 import dev.koru.http.route.Authorizer;
 import dev.koru.http.route.ErrorResponses;
 import dev.koru.http.route.HealthRoutes;
 import dev.koru.http.webhook.WebhookDispatcher;
-import dev.koru.runtime.ProxySettings;
 import dev.koru.security.ApiCertificates;
+import dev.koru.security.TrustRoots;
 import io.javalin.Javalin;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import java.security.cert.X509Certificate;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -56,7 +52,7 @@ public final class ApiServer implements AutoCloseable {
             String host,
             int port,
             Supplier<ApiCertificates> certificates,
-            X509Certificate nodeAuthority,
+            Supplier<TrustRoots> trustRoots,
             PrometheusMeterRegistry registry,
             BooleanSupplier readiness,
             BooleanSupplier catchUp) {
@@ -75,10 +71,9 @@ public final class ApiServer implements AutoCloseable {
             List<Endpoint<?, ?>> endpoints = List.of();
             if (controller != null && webhooks != null) {
                 config.staticFiles.add("/dashboard");
-                // Nodes reach each other directly, whichever proxy the environment names for webhooks.
-                HttpsTransport leaderTransport =
-                        new HttpsTransport(ServerTrust.of(nodeAuthority), new ProxySettings(Map.of()));
-                endpoints = ApiRoutes.register(config.routes, controller, webhooks, leaderTransport, registry);
+
+                endpoints = ApiRoutes.register(
+                        config.routes, controller, webhooks, new LeaderTransports(trustRoots), registry);
             }
             RequestLanes lanes = new RequestLanes(endpoints);
             config.jetty.modifyServer(server -> server.insertHandler(lanes.wrapHandler(evictor)));

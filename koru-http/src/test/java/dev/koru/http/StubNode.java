@@ -86,7 +86,7 @@ public final class StubNode implements AutoCloseable {
                 HOST,
                 0,
                 () -> certificates,
-                AUTHORITY.getTrustRoots().node(),
+                AUTHORITY::getTrustRoots,
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
                 readiness,
                 readiness);

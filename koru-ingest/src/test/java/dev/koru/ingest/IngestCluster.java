@@ -23,6 +23,8 @@ import dev.koru.runtime.Connection;
 import dev.koru.runtime.ConnectionListener;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.NodeAddress;
+import dev.koru.security.ClusterAuthority;
+import dev.koru.security.Credentials;
 import dev.koru.testkit.SimulatedDisk;
 import dev.koru.testkit.SimulatedMachine;
 import dev.koru.testkit.Simulation;
@@ -39,6 +41,9 @@ import java.util.stream.IntStream;
 
 /** Simulated ingest nodes with one partition, a fake controller and a client. */
 final class IngestCluster {
+    private static final Credentials NODE_CREDENTIALS =
+            ClusterAuthority.create().issueNodeCredentials("node", "node");
+
     static final List<String> NODE_NAMES = List.of("a", "b", "c", "d", "e", "f");
     static final Duration TIMEOUT = Duration.ofMinutes(2);
     static final IngestOptions OPTIONS =
@@ -219,6 +224,10 @@ final class IngestCluster {
 
     private NodeContext createContext(SimulatedMachine machine) {
         return new NodeContext(
-                machine.start(), "cluster", machine.getName(), new NodeDirectory(controller.view.getTopology()), null);
+                machine.start(),
+                "cluster",
+                machine.getName(),
+                new NodeDirectory(controller.view.getTopology()),
+                NODE_CREDENTIALS);
     }
 }

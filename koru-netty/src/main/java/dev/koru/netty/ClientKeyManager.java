@@ -14,14 +14,16 @@ final class ClientKeyManager extends X509ExtendedKeyManager {
     private static final String ALIAS = "identity";
 
     private final Identity identity;
+    private final X509Certificate[] chain;
 
-    ClientKeyManager(Identity identity) {
+    ClientKeyManager(Identity identity, X509Certificate[] chain) {
         this.identity = identity;
+        this.chain = chain;
     }
 
     @Override
     public X509Certificate[] getCertificateChain(String alias) {
-        return new X509Certificate[] {identity.certificate()};
+        return chain.clone();
     }
 
     @Override

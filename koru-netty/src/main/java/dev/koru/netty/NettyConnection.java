@@ -194,7 +194,7 @@ final class NettyConnection<I, O extends MessageLite> extends SimpleChannelInbou
         boolean refused = cause.toString().matches("(?is).*alert.*certificate.*");
         closeWithReason(
                 refused
-                        ? "the peer refuses this side's certificate, which has expired or is of another cluster"
+                        ? "the peer refuses this side's certificate, which has expired, or is of another cluster or a retired root"
                         : cause.toString());
     }
 }

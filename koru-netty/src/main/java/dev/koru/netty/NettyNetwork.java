@@ -5,12 +5,12 @@ import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.Connection;
 import dev.koru.runtime.ConnectionListener;
 import dev.koru.runtime.EventLoop;
-import dev.koru.runtime.Network;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.runtime.PeerKind;
 import dev.koru.runtime.Port;
 import dev.koru.runtime.ProxySettings;
 import dev.koru.runtime.Service;
+import dev.koru.security.Credentials;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -20,7 +20,6 @@ import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
@@ -34,12 +33,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** TCP connections with mutual TLS. A frame is a 4-byte big-endian length and one protobuf message. */
-final class NettyNetwork implements Network {
+final class NettyNetwork implements TlsNetwork {
     private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
     private static final int CONNECT_TIMEOUT_MILLIS = 2000;
     private static final WriteBufferWaterMark NODE_WATER_MARK = new WriteBufferWaterMark(512 * 1024, 1024 * 1024);
 
-    private final TlsContexts tlsContexts;
+    private final TlsChannels channels;
     private final String bindHost;
     private final int basePort;
     private final ProxySettings proxies;
@@ -54,7 +53,7 @@ final class NettyNetwork implements Network {
 
     NettyNetwork(TlsContexts tlsContexts, String bindHost, int basePort, ProxySettings proxies) {
         this.proxies = proxies;
-        this.tlsContexts = tlsContexts;
+        channels = new TlsChannels(tlsContexts);
         this.bindHost = bindHost;
         this.basePort = basePort;
     }
@@ -65,13 +64,13 @@ final class NettyNetwork implements Network {
             List<EventLoop> eventLoops,
             Function<Connection<R>, ConnectionListener<Q>> acceptor) {
         PeerKind clientKind = service.port().getClientKind();
-        SslContext tls = tlsContexts.createServerContext(clientKind);
+        channels.prepareServer(clientKind);
         SocketAcceptor socketAcceptor = new SocketAcceptor(
                 eventLoops,
                 clientKind == PeerKind.ROBOT ? robotSocketCount : new AtomicInteger(),
                 eventLoop -> createInitializer(
                         service.port(),
-                        tls,
+                        true,
                         service.maxRequestBytes(),
                         new NettyConnection<>(eventLoop, service.requestParser(), "", acceptor)));
         int port = basePort + service.port().getOffset();
@@ -112,8 +111,7 @@ final class NettyNetwork implements Network {
                 // A close discards unsent frames. The kernel would deliver them after an outage, with stale ages.
                 .option(ChannelOption.SO_LINGER, service.port() == Port.ROBOT || service.port() == Port.INGEST ? 0 : -1)
                 .resolver(BackgroundResolver.GROUP)
-                .handler(createInitializer(
-                        service.port(), tlsContexts.getClientContext(), service.maxResponseBytes(), connection));
+                .handler(createInitializer(service.port(), false, service.maxResponseBytes(), connection));
         InetSocketAddress target = InetSocketAddress.createUnresolved(address.host(), address.getPort(service.port()));
         Future<?> attempt =
                 proxy.isEmpty() ? bootstrap.connect(target) : ProxyTunnels.openTunnel(bootstrap, proxy.get(), target);
@@ -123,6 +121,11 @@ final class NettyNetwork implements Network {
             }
         });
         return connection;
+    }
+
+    @Override
+    public void setCredentials(Credentials credentials) {
+        channels.setCredentials(credentials);
     }
 
     @Override
@@ -143,8 +146,8 @@ final class NettyNetwork implements Network {
         }
     }
 
-    private static ChannelInitializer<Channel> createInitializer(
-            Port port, SslContext tls, int maxFrameBytes, NettyConnection<?, ?> connection) {
+    private ChannelInitializer<Channel> createInitializer(
+            Port port, boolean isServer, int maxFrameBytes, NettyConnection<?, ?> connection) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
@@ -153,11 +156,11 @@ final class NettyNetwork implements Network {
                 }
                 channel.pipeline()
                         .addLast(
-                                tls.newHandler(channel.alloc()),
+                                channels.addChannel(channel, isServer ? port.getClientKind() : null),
                                 new WireProtocolCheck(port.getClientKind()),
                                 new LengthFieldBasedFrameDecoder(
                                         maxFrameBytes + Integer.BYTES, 0, Integer.BYTES, 0, Integer.BYTES));
-                if (port == Port.ROBOT && tls.isServer() && channel instanceof EpollSocketChannel socket) {
+                if (port == Port.ROBOT && isServer && channel instanceof EpollSocketChannel socket) {
                     channel.pipeline().addLast(new DelayedAckKeeper(socket));
                 }
                 channel.pipeline().addLast(connection);

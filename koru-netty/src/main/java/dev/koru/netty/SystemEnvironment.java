@@ -4,9 +4,9 @@ import dev.koru.runtime.Disk;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.LocalDisk;
-import dev.koru.runtime.Network;
 import dev.koru.runtime.ProxySettings;
 import dev.koru.security.Credentials;
+import dev.koru.security.RootRole;
 import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.SelectStrategyFactory;
 import io.netty.util.ResourceLeakDetector;
@@ -42,7 +42,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     }
 
     private final Disk disk;
-    private final Network network;
+    private final TlsNetwork network;
     private final List<NettyEventLoop> eventLoops = new CopyOnWriteArrayList<>();
     private final List<ExecutorService> workers = new CopyOnWriteArrayList<>();
     private final OptionalLong clockId = readClockId();
@@ -62,17 +62,22 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
             throws IOException {
         this.disk = disk;
         NativeLibraries.selectDirectory(disk.getDirectory());
-        this.network = new NettyNetwork(new TlsContexts(credentials), bindHost, basePort);
+        this.network = new NettyNetwork(new TlsContexts(credentials, RootRole.NODE), bindHost, basePort);
     }
 
     /** Creates a network for outgoing connections under another identity, on the event loops of this environment. */
-    public Network createNetwork(Credentials credentials) {
-        return new NettyNetwork(new TlsContexts(credentials), LOOPBACK_HOST, 0);
+    public TlsNetwork createNetwork(Credentials credentials) {
+        return new NettyNetwork(new TlsContexts(credentials, RootRole.NODE), LOOPBACK_HOST, 0);
+    }
+
+    /** Like {@link #createNetwork(Credentials)}, for connections to site caches, which have robot certificates. */
+    public TlsNetwork createSiteNetwork(Credentials credentials) {
+        return new NettyNetwork(new TlsContexts(credentials, RootRole.ROBOT), LOOPBACK_HOST, 0);
     }
 
     /** Like {@link #createNetwork(Credentials)}, through the HTTP proxy that {@code proxies} selects for each address. */
-    public Network createNetwork(Credentials credentials, ProxySettings proxies) {
-        return new NettyNetwork(new TlsContexts(credentials), LOOPBACK_HOST, 0, proxies);
+    public TlsNetwork createNetwork(Credentials credentials, ProxySettings proxies) {
+        return new NettyNetwork(new TlsContexts(credentials, RootRole.NODE), LOOPBACK_HOST, 0, proxies);
     }
 
     @Override
@@ -99,7 +104,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
-    public Network getNetwork() {
+    public TlsNetwork getNetwork() {
         return network;
     }
 

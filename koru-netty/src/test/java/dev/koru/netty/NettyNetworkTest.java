@@ -9,18 +9,24 @@ import dev.koru.runtime.ConnectionListener;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.Network;
 import dev.koru.runtime.NodeAddress;
+import dev.koru.runtime.PeerKind;
 import dev.koru.runtime.Port;
 import dev.koru.runtime.Service;
+import dev.koru.security.CertificateAuthority;
 import dev.koru.security.ClusterAuthority;
 import dev.koru.security.Credentials;
 import dev.koru.security.Identity;
+import dev.koru.security.RootRole;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -40,6 +46,7 @@ class NettyNetworkTest {
 
     private final int basePort = FreePorts.findBasePorts(1).get(0);
     private final List<String> admittedNames = new CopyOnWriteArrayList<>();
+    private volatile CompletableFuture<Boolean> admission = new CompletableFuture<>();
     private SystemEnvironment environment;
     private EventLoop eventLoop;
 
@@ -54,6 +61,7 @@ class NettyNetworkTest {
         for (Port port : List.of(Port.ROBOT, Port.CONTROLLER, Port.SUSPEND)) {
             environment.getNetwork().listen(createService(port), List.of(eventLoop), connection -> {
                 admittedNames.add(connection.getPeerName());
+                admission.complete(true);
                 return new Listener(
                         () -> {},
                         message -> {
@@ -120,6 +128,87 @@ class NettyNetworkTest {
                 .contains("TLS handshake failed");
         assertThat(exchangeMessage(AUTHORITY.issueRobotCredentials("r1"), Port.ROBOT, "node-2", "a"))
                 .isEqualTo("closed: the peer is node-1, expected node-2");
+    }
+
+    @Test
+    void peersThatHaveMissedARotationConnectUntilTheirRootIsRetired() {
+        ClusterAuthority rotated = AUTHORITY.rotateRoots(RootRole.values());
+        Identity identity = rotated.issueNodeCredentials("node-1", "localhost").identity();
+        Map<Port, Credentials> outdatedPeers = Map.of(
+                Port.ROBOT, AUTHORITY.issueRobotCredentials("r1"),
+                Port.CONTROLLER, AUTHORITY.issueNodeCredentials("node-2", "host"),
+                Port.SUSPEND, AUTHORITY.getOperatorCredentials());
+
+        environment.getNetwork().setCredentials(new Credentials(identity, rotated.getTrustRoots()));
+        outdatedPeers.forEach((port, peer) ->
+                assertThat(exchangeMessage(peer, port, "node-1", "a")).isEqualTo("a"));
+        assertThat(exchangeMessage(
+                        AUTHORITY.issueNodeCredentials(Credentials.AUTHORITY_PEER_NAME, "host"),
+                        Port.CONTROLLER,
+                        "",
+                        "a"))
+                .startsWith("closed: ");
+
+        environment
+                .getNetwork()
+                .setCredentials(new Credentials(identity, retireRoots(rotated).getTrustRoots()));
+        outdatedPeers.forEach((port, peer) ->
+                assertThat(exchangeMessage(peer, port, "node-1", "a")).startsWith("closed: "));
+    }
+
+    @Test
+    void retirementClosesOnlyTheConnectionsUnderTheRetiredRoot() {
+        ClusterAuthority rotated = AUTHORITY.rotateRoots(RootRole.ROBOT);
+        Identity identity =
+                AUTHORITY.issueNodeCredentials("node-1", "localhost").identity();
+        environment.getNetwork().setCredentials(new Credentials(identity, rotated.getTrustRoots()));
+        CompletableFuture<String> outdatedOutcome = new CompletableFuture<>();
+        CompletableFuture<String> currentOutcome = new CompletableFuture<>();
+        Connection<ModelManifest> unused = openRobotConnection(AUTHORITY, outdatedOutcome);
+        Connection<ModelManifest> current = openRobotConnection(rotated, currentOutcome);
+
+        environment
+                .getNetwork()
+                .setCredentials(new Credentials(identity, retireRoots(rotated).getTrustRoots()));
+        eventLoop.execute(
+                () -> current.send(ModelManifest.newBuilder().setName("open").build()));
+
+        assertThat(outdatedOutcome.orTimeout(60, TimeUnit.SECONDS).join()).isEqualTo("closed");
+        assertThat(currentOutcome.orTimeout(60, TimeUnit.SECONDS).join()).isEqualTo("open");
+    }
+
+    @Test
+    void apiAuthorityOfANodeIsNoSuccessorOfTheRoot() {
+        CertificateAuthority api = AUTHORITY.nodes().issueHostAuthority("Koru API CA", List.of("host"));
+        X509Certificate forged =
+                api.issueIdentity("node-2", List.of("host"), Duration.ofDays(1)).certificate();
+
+        assertThat(new RootTrustManager(AUTHORITY.getTrustRoots(), RootRole.NODE, PeerKind.NODE)
+                        .isTrusted(new X509Certificate[] {forged, api.root().certificate()}))
+                .isFalse();
+    }
+
+    private static ClusterAuthority retireRoots(ClusterAuthority rotated) {
+        return rotated.retireRoots(EnumSet.allOf(RootRole.class), List.of(), List.of());
+    }
+
+    /** Returns once the server has admitted the connection. */
+    private Connection<ModelManifest> openRobotConnection(
+            ClusterAuthority authority, CompletableFuture<String> outcome) {
+        Network network = environment.createNetwork(authority.issueRobotCredentials("r1"));
+        Listener listener = new Listener(
+                () -> {}, message -> outcome.complete(message.getName()), reason -> outcome.complete("closed"));
+        admission = new CompletableFuture<>();
+        Connection<ModelManifest> connection = CompletableFuture.supplyAsync(
+                        () -> network.connect(
+                                createService(Port.ROBOT),
+                                new NodeAddress("", SystemEnvironment.LOOPBACK_HOST, basePort),
+                                eventLoop,
+                                listener),
+                        eventLoop)
+                .join();
+        admission.orTimeout(60, TimeUnit.SECONDS).join();
+        return connection;
     }
 
     @Test

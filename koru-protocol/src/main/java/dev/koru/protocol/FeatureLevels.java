@@ -65,6 +65,11 @@ public final class FeatureLevels {
         return getCommittedLevel(settings) >= SEVENTH;
     }
 
+    /** Returns whether the root keys can be rotated, and emergency keys can be issued. */
+    public static boolean supportsKeyRotation(ClusterSettings settings) {
+        return getCommittedLevel(settings) >= SEVENTH;
+    }
+
     /** Returns whether nodes have regions, by which replicas are placed. */
     public static boolean supportsRegions(ClusterSettings settings) {
         return getCommittedLevel(settings) >= SEVENTH;

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,19 +29,28 @@ public record ApiCertificates(
     private static final Duration VALIDITY = Duration.ofDays(365);
     private static final Duration RENEWAL_AGE = Duration.ofDays(30);
 
-    /** Reads a credentials directory. Without the intermediate authority, the node presents its identity certificate. */
-    public static ApiCertificates load(Path directory, Instant now) throws IOException {
-        ServerCertificate node = loadFiles(directory, Credentials.IDENTITY_FILE_NAME);
-        if (hasFiles(directory, AUTHORITY_FILE_NAME)) {
-            ServerCertificate authority = loadFiles(directory, AUTHORITY_FILE_NAME);
+    /**
+     * Reads a credentials directory, unless {@code keyring} has keys under a later root. Without an intermediate authority, the node
+     * presents its identity certificate. The chain also leads to every earlier root, so a rotation disconnects no client.
+     */
+    public static ApiCertificates load(Path directory, NodeKeyring keyring, Instant now) throws IOException {
+        Identity identity = selectKey(directory, Credentials.IDENTITY_FILE_NAME, keyring.identities(), keyring)
+                .orElse(keyring.identities().get(0));
+        ServerCertificate node = new ServerCertificate(identity.privateKey(), List.of(identity.certificate()));
+        Identity authority = selectKey(directory, AUTHORITY_FILE_NAME, keyring.apiAuthorities(), keyring)
+                .orElse(null);
+        if (authority != null) {
             // Verifiers apply name constraints to a common name that has the form of a host name, so this one has a
             // space.
-            X509Certificate leaf = new CertificateAuthority(new Identity(authority.privateKey(), authority.getLeaf()))
+            X509Certificate leaf = new CertificateAuthority(authority)
                     .issueCertificate("Koru API", node.getLeaf().getPublicKey(), node.listHosts(), now, VALIDITY);
-            node = new ServerCertificate(node.privateKey(), List.of(leaf, authority.getLeaf()));
+            node = new ServerCertificate(node.privateKey(), List.of(leaf, authority.certificate()));
         }
+        List<X509Certificate> chain = new ArrayList<>(node.chain());
+        chain.addAll(keyring.trustRoots().chain().listCrossCertificates(chain.get(chain.size() - 1)));
         return new ApiCertificates(
-                node, hasFiles(directory, COMPANY_FILE_NAME) ? loadFiles(directory, COMPANY_FILE_NAME) : null);
+                new ServerCertificate(node.privateKey(), List.copyOf(chain)),
+                hasFiles(directory, COMPANY_FILE_NAME) ? loadFiles(directory, COMPANY_FILE_NAME) : null);
     }
 
     /** Returns a value that changes whenever {@link #load} should be repeated: with any file, and with each renewal period. */
@@ -58,6 +68,20 @@ public record ApiCertificates(
                 .map(certificate -> certificate.getLeaf().getNotAfter().toInstant())
                 .min(Comparator.naturalOrder())
                 .orElseThrow();
+    }
+
+    /** Prefers the newest root, and then the files, which a reissue replaces. */
+    private static Optional<Identity> selectKey(
+            Path directory, String name, List<Identity> rotatedKeys, NodeKeyring keyring) throws IOException {
+        List<Identity> keys = new ArrayList<>(rotatedKeys);
+        if (hasFiles(directory, name)) {
+            ServerCertificate stored = loadFiles(directory, name);
+            keys.add(0, new Identity(stored.privateKey(), stored.getLeaf()));
+        }
+        return keyring.trustRoots().listTrusted(RootRole.NODE).stream()
+                .flatMap(root -> NodeKeyring.findIssuedKey(keys, root).stream())
+                .findFirst()
+                .or(() -> keys.stream().findFirst());
     }
 
     private static boolean hasFiles(Path directory, String name) {

@@ -44,6 +44,19 @@ public record CertificateAuthority(Identity root) {
         return createRoot(root.getName(), getKeyPair());
     }
 
+    /** Returns the name and key of the root {@code successor}, certified by this root, so that whoever trusts this one accepts it. */
+    X509Certificate certifySuccessor(X509Certificate successor) {
+        return signCertificate(
+                new Template(
+                        Identity.getSubjectName(successor),
+                        successor.getPublicKey(),
+                        Instant.now(),
+                        AUTHORITY_VALIDITY,
+                        CertificateExtensions.describeRoot()),
+                root.getName(),
+                getKeyPair());
+    }
+
     /** Generates a key and certifies it. {@code hosts} are the DNS names and IP addresses of a server. */
     public Identity issueIdentity(String name, List<String> hosts, Duration validity) {
         KeyPair keys = Identity.generateKeyPair();

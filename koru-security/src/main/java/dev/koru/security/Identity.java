@@ -56,6 +56,11 @@ public record Identity(PrivateKey privateKey, X509Certificate certificate) {
         saveCertificate(directory, fileName, certificate);
     }
 
+    /** Returns whether the private key is that of the certificate. */
+    boolean hasMatchingKey() {
+        return ServerCertificate.isKeyPair(privateKey, certificate.getPublicKey());
+    }
+
     public String getName() {
         return getSubjectName(certificate);
     }

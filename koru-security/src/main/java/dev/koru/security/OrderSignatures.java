@@ -4,17 +4,14 @@ import com.google.protobuf.ByteString;
 import dev.koru.protocol.wire.RevertOrder;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
-import java.security.PublicKey;
 import java.security.Signature;
 import java.security.SignatureException;
-import java.security.cert.CertificateEncodingException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.List;
 
 /** The signatures of revert orders. Only nodes and the operator can sign one, so a robot can carry an order but not create it. */
 public final class OrderSignatures {
-    /** Has a fixed length, so that the size of an order does not vary between two runs of one simulation seed. */
-    private static final String ALGORITHM = "SHA256withECDSAinP1363Format";
+    private static final String ALGORITHM = Signatures.FIXED_LENGTH_ALGORITHM;
 
     private static final byte[] PURPOSE = "koru-revert-v1\n".getBytes(StandardCharsets.UTF_8);
 
@@ -24,7 +21,7 @@ public final class OrderSignatures {
     private OrderSignatures() {}
 
     public static RevertOrder signAsNode(RevertOrder.Builder order, Identity node) {
-        return signOrder(order.setCertificate(encodeCertificate(node.certificate())), node);
+        return signOrder(order.setCertificate(Certificates.encodeCertificate(node.certificate())), node);
     }
 
     public static RevertOrder signAsOperator(RevertOrder.Builder order, Identity operator) {
@@ -33,19 +30,37 @@ public final class OrderSignatures {
 
     /** Checks every field of {@code order} except its command. It reads no clock. */
     public static boolean isAuthentic(RevertOrder order, TrustRoots trustRoots) {
+        return isSignedUnder(order, trustRoots.listTrusted(getSignerRole(order)));
+    }
+
+    /** Returns whether {@code order} would be authentic if its signer's root were not retired. */
+    public static boolean hasRetiredSigner(RevertOrder order, TrustRoots trustRoots) {
+        return !trustRoots.chain().isEmpty() && isSignedUnder(order, trustRoots.listRetired(getSignerRole(order)));
+    }
+
+    public static RootRole getSignerRole(RevertOrder order) {
+        return order.getCertificate().isEmpty() ? RootRole.OPERATOR : RootRole.NODE;
+    }
+
+    private static boolean isSignedUnder(RevertOrder order, List<X509Certificate> roots) {
+        if (getSignerRole(order) == RootRole.OPERATOR) {
+            return roots.stream().anyMatch(root -> isSignedBy(order, root));
+        }
         try {
-            PublicKey key = trustRoots.operator().getPublicKey();
-            if (!order.getCertificate().isEmpty()) {
-                var certificate = CertificateFactory.getInstance("X.509")
-                        .generateCertificate(order.getCertificate().newInput());
-                certificate.verify(trustRoots.node().getPublicKey());
-                key = certificate.getPublicKey();
-            }
+            X509Certificate node = Certificates.decodeCertificate(order.getCertificate());
+            return roots.stream().anyMatch(root -> Certificates.isSignedBy(node, root)) && isSignedBy(order, node);
+        } catch (IllegalArgumentException malformed) {
+            return false;
+        }
+    }
+
+    private static boolean isSignedBy(RevertOrder order, X509Certificate signer) {
+        try {
             Signature verifier = Signature.getInstance(ALGORITHM);
-            verifier.initVerify(key);
+            verifier.initVerify(signer.getPublicKey());
             addContent(verifier, order.toBuilder());
             return verifier.verify(order.getSignature().toByteArray());
-        } catch (GeneralSecurityException malformedOrForeign) {
+        } catch (GeneralSecurityException malformed) {
             return false;
         }
     }
@@ -54,20 +69,11 @@ public final class OrderSignatures {
     public static void warmUpVerification(TrustRoots trustRoots) {
         // The root certificate verifies, and a well-formed signature fails only after the whole computation.
         RevertOrder order = RevertOrder.newBuilder()
-                .setCertificate(encodeCertificate(trustRoots.node()))
+                .setCertificate(Certificates.encodeCertificate(trustRoots.node()))
                 .setSignature(ByteString.copyFromUtf8("1".repeat(SIGNATURE_BYTES)))
                 .build();
         for (int round = 0; round < WARM_UP_ROUNDS; round++) {
             isAuthentic(order, trustRoots);
-        }
-    }
-
-    private static ByteString encodeCertificate(X509Certificate certificate) {
-        try {
-            return ByteString.copyFrom(certificate.getEncoded());
-        } catch (CertificateEncodingException e) {
-            throw new IllegalStateException(
-                    "cannot encode the certificate of " + Identity.getSubjectName(certificate), e);
         }
     }
 

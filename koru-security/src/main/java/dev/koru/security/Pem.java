@@ -1,6 +1,6 @@
 package dev.koru.security;
 
-import java.io.ByteArrayInputStream;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
@@ -9,7 +9,6 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.PublicKey;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECPrivateKey;
 import java.security.spec.ECPoint;
@@ -51,17 +50,16 @@ public final class Pem {
 
     public static X509Certificate parseCertificate(String text) {
         try {
-            return (X509Certificate) CertificateFactory.getInstance("X.509")
-                    .generateCertificate(new ByteArrayInputStream(parseObject(text)));
-        } catch (GeneralSecurityException | IOException e) {
+            return Certificates.decodeCertificate(ByteString.copyFrom(parseObject(text)));
+        } catch (IllegalArgumentException | IOException e) {
             throw new IllegalArgumentException("expected a PEM X.509 certificate", e);
         }
     }
 
     public static PrivateKey parsePrivateKey(String text) {
         try {
-            return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(parseObject(text)));
-        } catch (GeneralSecurityException | IOException e) {
+            return decodePrivateKey(parseObject(text));
+        } catch (IllegalArgumentException | IOException e) {
             throw new IllegalArgumentException("expected a PEM PKCS #8 elliptic-curve private key", e);
         }
     }
@@ -89,6 +87,14 @@ public final class Pem {
             return KeyFactory.getInstance("EC").generatePublic(new ECPublicKeySpec(point, key.getParams()));
         } catch (GeneralSecurityException e) {
             throw new IllegalArgumentException("the private key is not valid for its curve", e);
+        }
+    }
+
+    static PrivateKey decodePrivateKey(byte[] encoded) {
+        try {
+            return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(encoded));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalArgumentException("expected a PKCS #8 elliptic-curve private key", e);
         }
     }
 

@@ -72,7 +72,7 @@ public record ServerCertificate(PrivateKey privateKey, List<X509Certificate> cha
         throw new IllegalArgumentException(file + " is not an unencrypted PEM private key");
     }
 
-    private static boolean isKeyPair(PrivateKey privateKey, PublicKey publicKey) {
+    static boolean isKeyPair(PrivateKey privateKey, PublicKey publicKey) {
         try {
             Signature algorithm = Signature.getInstance(
                     privateKey.getAlgorithm().equals("RSA") ? "SHA256withRSA" : Signatures.ALGORITHM);

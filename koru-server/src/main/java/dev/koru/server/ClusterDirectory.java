@@ -45,6 +45,13 @@ public record ClusterDirectory(Path root) {
             certificateNames.forEach(name -> Validation.requireHost("a certificate name", name));
         }
 
+        /** Returns the names in the certificates of {@code node}. */
+        List<String> listHosts(NodeSpec node) {
+            return Stream.concat(Stream.of(node.host()), certificateNames.stream())
+                    .distinct()
+                    .toList();
+        }
+
         Description withCluster(ClusterSpec otherCluster) {
             return new Description(clusterId, otherCluster, certificateNames);
         }
@@ -205,9 +212,7 @@ public record ClusterDirectory(Path root) {
                 .saveNodeCredentials(
                         getNodeLayout(node.name()).getCredentialsDirectory(),
                         node.name(),
-                        Stream.concat(Stream.of(node.host()), description.certificateNames().stream())
-                                .distinct()
-                                .toList(),
+                        description.listHosts(node),
                         node.roles().contains(NodeRole.CONTROLLER));
     }
 

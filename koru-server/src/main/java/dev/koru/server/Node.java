@@ -7,6 +7,7 @@ import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.cluster.AnnouncementListener;
 import dev.koru.cluster.NodeContext;
+import dev.koru.cluster.NodeTrust;
 import dev.koru.consensus.GroupAdmin;
 import dev.koru.controller.ClusterBootstrap;
 import dev.koru.controller.Controller;
@@ -21,8 +22,6 @@ import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
-import dev.koru.security.CertificateAuthority;
-import dev.koru.security.Credentials;
 import dev.koru.server.config.NodeConfig;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -52,7 +51,7 @@ public final class Node {
     private final List<BooleanSupplier> leaderChecks = new CopyOnWriteArrayList<>();
     private volatile boolean startupEnded;
 
-    public Node(Environment environment, NodeConfig config, Credentials credentials, MeterRegistry registry)
+    public Node(Environment environment, NodeConfig config, NodeTrust trust, MeterRegistry registry)
             throws IOException {
         claimDisk(environment.getDisk(), config);
         this.context = new NodeContext(
@@ -60,7 +59,7 @@ public final class Node {
                 config.clusterId(),
                 config.node().name(),
                 TopologyCache.openDirectory(environment, config),
-                credentials,
+                trust,
                 diskProbe);
         this.registry = registry;
         config.checkAddress(context.directory().getTopology());
@@ -116,11 +115,9 @@ public final class Node {
         disk.sync();
     }
 
-    public Controller startController(CertificateAuthority robotAuthority) throws IOException {
+    public Controller startController() throws IOException {
         Controller controller = Controller.start(
-                context,
-                registry,
-                new ControllerOptions(robotAuthority, Runtime.getRuntime().maxMemory()));
+                context, registry, new ControllerOptions(Runtime.getRuntime().maxMemory()));
         catchUpChecks.add(controller::isReady);
         revertChecks.add(controller::canRevert);
         leaderChecks.add(controller::hasLeader);

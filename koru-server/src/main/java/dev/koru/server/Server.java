@@ -4,16 +4,15 @@ import dev.koru.api.ControllerApi;
 import dev.koru.api.Validation;
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
+import dev.koru.cluster.NodeTrust;
 import dev.koru.http.ApiServer;
 import dev.koru.ingest.IngestOptions;
 import dev.koru.netty.SystemEnvironment;
 import dev.koru.runtime.LocalDisk;
 import dev.koru.runtime.Port;
 import dev.koru.security.ApiCertificateLoader;
-import dev.koru.security.CertificateAuthority;
-import dev.koru.security.Credentials;
-import dev.koru.security.Identity;
-import dev.koru.security.TrustRoots;
+import dev.koru.security.NodeKeyring;
+import dev.koru.security.SecretFiles;
 import dev.koru.server.config.NodeConfig;
 import dev.koru.server.config.NodeDirectoryLayout;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -54,19 +53,25 @@ public final class Server {
 
     private static void startNode(NodeDirectoryLayout layout, List<NodeRole> roles) throws IOException {
         NodeConfig config = layout.readConfig();
-        Credentials credentials = Credentials.load(layout.getCredentialsDirectory());
+        NodeKeyring keyring = NodeKeyring.load(layout.getCredentialsDirectory(), roles.contains(NodeRole.CONTROLLER));
         String bindHost =
                 Objects.requireNonNullElse(config.bindHost(), config.node().host());
         int basePort = config.node().basePort();
         PrometheusMeterRegistry registry = createRegistry(layout.getDataDirectory());
         SystemEnvironment environment =
-                new SystemEnvironment(layout.getDataDirectory(), credentials, bindHost, basePort);
-        Node node = new Node(environment, config, credentials, registry);
+                new SystemEnvironment(layout.getDataDirectory(), keyring.selectCredentials(), bindHost, basePort);
+        NodeTrust trust = NodeTrust.open(environment, keyring);
+        if (!trust.getKeyring().equals(keyring)) {
+            environment.getNetwork().setCredentials(trust.getCredentials());
+        }
+        trust.addListener(changed -> {
+            environment.getNetwork().setCredentials(changed.selectCredentials());
+            copyKeyring(changed, layout.getCredentialsDirectory());
+        });
+        Node node = new Node(environment, config, trust, registry);
         ControllerApi api = null;
         if (roles.contains(NodeRole.CONTROLLER)) {
-            api = node.startController(new CertificateAuthority(
-                            Identity.load(layout.getCredentialsDirectory(), TrustRoots.ROBOT_FILE_NAME)))
-                    .getApi();
+            api = node.startController().getApi();
         }
         if (roles.contains(NodeRole.INGEST)) {
             String archive = config.archiveDirectory();
@@ -84,13 +89,26 @@ public final class Server {
                 api,
                 bindHost,
                 basePort + Port.API.getOffset(),
-                new ApiCertificateLoader(layout.getCredentialsDirectory(), InstantSource.system()),
-                credentials.trustRoots().node(),
+                new ApiCertificateLoader(layout.getCredentialsDirectory(), trust::getKeyring, InstantSource.system()),
+                () -> trust.getKeyring().trustRoots(),
                 registry,
                 node::isReady,
                 node::hasCaughtUp);
         if (roles.contains(NodeRole.CONTROLLER) || roles.contains(NodeRole.INGEST)) {
             environment.createWorker("gate-warm-up").execute(() -> new GateWarmUp().runRollout());
+        }
+    }
+
+    /** The copy outlasts the loss of the data directory. A container's credentials are often read-only. */
+    private static void copyKeyring(NodeKeyring keyring, Path credentialsDirectory) {
+        try {
+            SecretFiles.write(
+                    credentialsDirectory.resolve(NodeKeyring.FILE_NAME),
+                    keyring.encodeKeys().toByteArray());
+        } catch (IOException e) {
+            LOG.warn(
+                    "Only the data directory has the rotated keys, so replace the credentials with those from 'koru cluster reissue-certificates': {}",
+                    e.toString());
         }
     }
 

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.koru.security.ApiCertificateLoader;
 import dev.koru.security.ApiCertificates;
 import dev.koru.security.CertificateAuthority;
+import dev.koru.security.Certificates;
 import dev.koru.security.ClusterAuthority;
 import dev.koru.security.Credentials;
 import dev.koru.security.Identity;
+import dev.koru.security.NodeKeyring;
+import dev.koru.security.RootRole;
 import dev.koru.security.ServerCertificate;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -45,7 +48,7 @@ class ApiCertificatesTest {
 
     @Test
     void nodeRenewsItsCertificateForYears() throws Exception {
-        ApiCertificateLoader loader = new ApiCertificateLoader(directory, () -> now);
+        ApiCertificateLoader loader = createLoader();
         for (int quarter = 0; quarter < 20; quarter++) {
             now = now.plus(Duration.ofDays(91));
             ServerCertificate certificate = loader.get().node();
@@ -76,7 +79,7 @@ class ApiCertificatesTest {
         AUTHORITY.reissueRoots().getIssuer().saveNodeCredentials(directory, "node-1", List.of("balancer"), false);
 
         assertThat(Credentials.load(directory).identity().privateKey()).isEqualTo(previous.privateKey());
-        validateChain(ApiCertificates.load(directory, now).node().chain());
+        validateChain(createLoader().get().node().chain());
     }
 
     @Test
@@ -84,14 +87,38 @@ class ApiCertificatesTest {
         CertificateAuthority company = CertificateAuthority.create("Company");
         Identity identity = company.issueIdentity("api", List.of("api"), Duration.ofDays(1));
         identity.save(directory, "api");
-        ApiCertificateLoader loader = new ApiCertificateLoader(directory, () -> now);
+        ApiCertificateLoader loader = createLoader();
 
         Identity.saveCertificate(directory, "api", company.root().certificate());
         now = now.plus(Duration.ofDays(31));
 
         assertThat(loader.get().company().getLeaf()).isEqualTo(identity.certificate());
-        assertThatThrownBy(() -> ApiCertificates.load(directory, now))
+        assertThatThrownBy(() -> createLoader().get())
                 .hasMessageContaining("api.crt does not start with the certificate of");
+    }
+
+    @Test
+    void clientsOfEveryEarlierRootAcceptRotatedKeys() throws Exception {
+        NodeKeyring keyring = NodeKeyring.load(directory, false);
+        ClusterAuthority authority = AUTHORITY;
+        for (int rotation = 0; rotation < 2; rotation++) {
+            authority = authority.rotateRoots(RootRole.NODE).retireRoots(Set.of(RootRole.NODE), List.of(), List.of());
+            keyring = keyring.acceptChain(authority.chain().getMessage())
+                    .installKeys(authority.getIssuer().issueNodeKeys("node-1", List.of("10.0.0.1"), false));
+        }
+
+        List<X509Certificate> presented =
+                ApiCertificates.load(directory, keyring, now).node().chain();
+
+        assertThat(Certificates.isSignedBy(
+                        presented.get(1), authority.getTrustRoots().node()))
+                .isTrue();
+        validateChain(presented);
+    }
+
+    private ApiCertificateLoader createLoader() throws IOException {
+        NodeKeyring keyring = NodeKeyring.load(directory, false);
+        return new ApiCertificateLoader(directory, () -> keyring, () -> now);
     }
 
     private void validateChain(List<X509Certificate> chain) throws GeneralSecurityException {

@@ -21,8 +21,8 @@ final class ReportingRobot implements Closeable {
             """;
 
     private final Path directory;
-    private final AgentDaemon agent;
-    private final SocketChannel socket;
+    private AgentDaemon agent;
+    private SocketChannel socket;
 
     ReportingRobot(ClusterExtension cluster, String robotId) throws IOException {
         this(cluster.resolvePath(""), robotId);
@@ -40,6 +40,11 @@ final class ReportingRobot implements Closeable {
                         "--cluster-directory=" + root.resolve("cluster"))
                 .expectExitCode(0);
         Files.writeString(directory.resolve("agent.yaml"), HOOKS, StandardOpenOption.APPEND);
+        startAgent();
+    }
+
+    /** Call it again after {@link #close} to restart the agent. */
+    void startAgent() throws IOException {
         AgentDirectory agentDirectory = new AgentDirectory(directory);
         agent = new AgentDaemon(agentDirectory);
         socket = SocketChannel.open(UnixDomainSocketAddress.of(agentDirectory.getSocketFile()));
@@ -58,7 +63,7 @@ final class ReportingRobot implements Closeable {
 
     @Override
     public void close() throws IOException {
-        try (agent) {
+        try (AgentDaemon stopped = agent) {
             socket.close();
         }
     }

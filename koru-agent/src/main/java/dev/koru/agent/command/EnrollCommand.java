@@ -17,6 +17,8 @@ import dev.koru.runtime.LocalDisk;
 import dev.koru.security.Credentials;
 import dev.koru.security.Identity;
 import dev.koru.security.Pem;
+import dev.koru.security.RootChain;
+import dev.koru.security.RootRole;
 import dev.koru.security.SecretFiles;
 import dev.koru.security.TrustRoots;
 import java.io.IOException;
@@ -28,6 +30,7 @@ import java.security.KeyPair;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -121,10 +124,11 @@ final class EnrollCommand implements Callable<Integer> {
         Enrollment enrollment =
                 client.access().enrollRobot(new EnrollmentRequest(robotId, Pem.formatPublicKey(keys.getPublic())));
         TrustRoots trustRoots = new TrustRoots(
-                Pem.parseCertificate(enrollment.nodeCaPem()),
-                Pem.parseCertificate(enrollment.robotCaPem()),
-                Pem.parseCertificate(enrollment.operatorCertificatePem()));
-        checkSameCluster(directory, keyFiles.findCertificate(TrustRoots.NODE_FILE_NAME), trustRoots.node());
+                        Pem.parseCertificate(enrollment.nodeCaPem()),
+                        Pem.parseCertificate(enrollment.robotCaPem()),
+                        Pem.parseCertificate(enrollment.operatorCertificatePem()))
+                .acceptChain(RootChain.parseBase64(Objects.requireNonNullElse(enrollment.trustChain(), "")));
+        checkSameCluster(directory, keyFiles.findCertificate(TrustRoots.NODE_FILE_NAME), trustRoots);
         // The backup of a disk image has the key of another robot.
         LocalDisk.open(directory.getCredentialsDirectory())
                 .delete(directory.getCredentialsBackup().getFileName().toString());
@@ -161,9 +165,9 @@ final class EnrollCommand implements Callable<Integer> {
 
     /** The saved state pins the cluster, so an agent that keeps it would reject every directive of another one. */
     private static void checkSameCluster(
-            AgentDirectory directory, Optional<X509Certificate> formerRoot, X509Certificate root) {
+            AgentDirectory directory, Optional<X509Certificate> formerRoot, TrustRoots roots) {
         Validation.require(
-                formerRoot.orElse(root).getPublicKey().equals(root.getPublicKey()),
+                roots.isKnownKey(RootRole.NODE, formerRoot.orElse(roots.node())),
                 directory.root() + " belongs to another cluster; use an empty directory");
     }
 

@@ -125,6 +125,10 @@ final class AddressBook implements GatewaySource {
                 .toList();
     }
 
+    ClusterAddresses getClusterAddresses() {
+        return clusterAddresses;
+    }
+
     /** Returns true for the addresses that stand for a name. Only names that no proxy serves have any. */
     boolean isResolvedAddress(String host) {
         return ipAddressesByHost.values().stream().anyMatch(hosts -> hosts.size() > 1 && hosts.contains(host));

@@ -114,8 +114,8 @@ public final class AgentDaemon implements Closeable {
         controls = new ControlProcessFactory(
                         directory, config, environment, eventLoop, models, fingerprints, installedModels)
                 .createProcesses(installedDigests.keySet());
-        AgentPorts ports =
-                new AgentPorts(storage, models, controls::openProcess, new SignatureVerifier(credentials.trustRoots()));
+        SignatureVerifier verifier = new SignatureVerifier(credentials.trustRoots());
+        AgentPorts ports = new AgentPorts(storage, models, controls::openProcess, verifier);
         agent = CompletableFuture.supplyAsync(
                         () -> new Agent(eventLoop, network, environment.createRandom(), agentConfig, ports, addresses),
                         eventLoop)
@@ -128,7 +128,8 @@ public final class AgentDaemon implements Closeable {
             startupFiles.backUpConfig();
             startupFiles.backUpCredentials(credentials);
         });
-        CertificateRenewer renewer = CertificateRenewer.create(directory, credentials, addresses, changed -> {
+        CertificateRenewer renewer = CertificateRenewer.create(directory, credentials, addresses, false, changed -> {
+            verifier.setTrustRoots(changed.trustRoots());
             network.setCredentials(changed);
             describeInstallation(changed);
             backupWorker.execute(() -> startupFiles.backUpCredentials(changed));
@@ -207,6 +208,7 @@ public final class AgentDaemon implements Closeable {
         RobotStatus installation = RobotStatus.newBuilder()
                 .setAgentVersion(
                         Objects.requireNonNullElse(Agent.class.getPackage().getImplementationVersion(), "development"))
+                .setTrustVersion(CertificateRenewer.getFollowedVersion(credentials))
                 .setCertificateExpiryEpochSeconds(credentials
                         .identity()
                         .certificate()

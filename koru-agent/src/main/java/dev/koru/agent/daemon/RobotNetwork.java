@@ -2,6 +2,7 @@ package dev.koru.agent.daemon;
 
 import com.google.protobuf.MessageLite;
 import dev.koru.netty.SystemEnvironment;
+import dev.koru.netty.TlsNetwork;
 import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.Connection;
 import dev.koru.runtime.ConnectionListener;
@@ -11,7 +12,6 @@ import dev.koru.runtime.NodeAddress;
 import dev.koru.runtime.ProxySettings;
 import dev.koru.runtime.Service;
 import dev.koru.security.Credentials;
-import dev.koru.security.TrustRoots;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -22,11 +22,10 @@ import java.util.function.Predicate;
  */
 final class RobotNetwork implements Network {
     private final SystemEnvironment environment;
-    private final ProxySettings proxies;
     private final Predicate<String> directHosts;
-    private volatile Networks networks;
+    private final Networks networks;
 
-    private record Networks(Network gateways, Network directGateways, Network siteCache) {}
+    private record Networks(TlsNetwork gateways, TlsNetwork directGateways, TlsNetwork siteCache) {}
 
     /** {@code directHosts} matches the IP addresses of names that {@code no_proxy} excludes. */
     RobotNetwork(
@@ -35,13 +34,14 @@ final class RobotNetwork implements Network {
             ProxySettings proxies,
             Predicate<String> directHosts) {
         this.environment = environment;
-        this.proxies = proxies;
         this.directHosts = directHosts;
         networks = createNetworks(environment, credentials, proxies);
     }
 
+    /** See {@link TlsNetwork#setCredentials}. */
     void setCredentials(Credentials credentials) {
-        networks = createNetworks(environment, credentials, proxies);
+        List.of(networks.gateways(), networks.directGateways(), networks.siteCache(), environment.getNetwork())
+                .forEach(network -> network.setCredentials(credentials));
     }
 
     @Override
@@ -66,11 +66,10 @@ final class RobotNetwork implements Network {
 
     private static Networks createNetworks(
             SystemEnvironment environment, Credentials credentials, ProxySettings proxies) {
-        TrustRoots roots = credentials.trustRoots();
-        TrustRoots cacheRoots = new TrustRoots(roots.robot(), roots.robot(), roots.operator());
+
         return new Networks(
                 environment.createNetwork(credentials, proxies),
                 environment.createNetwork(credentials),
-                environment.createNetwork(new Credentials(credentials.identity(), cacheRoots)));
+                environment.createSiteNetwork(credentials));
     }
 }

@@ -81,7 +81,7 @@ public final class SiteCacheDaemon implements Closeable {
                 directory.getCacheSocketFile(),
                 environment.createWorker("status"),
                 () -> CompletableFuture.supplyAsync(cache::getStatus, eventLoop).join());
-        CertificateRenewer.create(directory, credentials, addresses, network::setCredentials)
+        CertificateRenewer.create(directory, credentials, addresses, true, network::setCredentials)
                 .start(environment, eventLoop, () -> false);
         LOG.info("The site cache listens on {}:{}", listenAddress.host(), listenAddress.getPort(Port.ROBOT_MODELS));
     }

@@ -35,6 +35,7 @@ final class ModelStager implements ModelDownloader.Listener {
     private String hardwareRevision = "";
     private Cancellable download = () -> {};
     private boolean staged;
+    private boolean lacksSignature;
     private String rejection = "";
     private String lastFailure = "";
     private long progressMillis;
@@ -53,7 +54,9 @@ final class ModelStager implements ModelDownloader.Listener {
 
     /** Replaces the model to stage. The default instance stages nothing. */
     void stageModel(ModelManifest nextManifest, String nextHardwareRevision) {
+        // The robot may have followed a rotation since the rejection.
         if (nextManifest.equals(manifest)
+                && !(lacksSignature && ports.verifier().isAuthentic(manifest))
                 && (manifest.getFilesCount() == 0 || nextHardwareRevision.equals(hardwareRevision))) {
             return;
         }
@@ -70,6 +73,7 @@ final class ModelStager implements ModelDownloader.Listener {
         if (!ModelDigests.isValid(manifest.getDigest())
                 || !Releases.hasValidListing(manifest)
                 || !ports.verifier().isAuthentic(manifest)) {
+            lacksSignature = ModelDigests.isValid(manifest.getDigest()) && Releases.hasValidListing(manifest);
             rejection = "it lacks a valid signature of the operator";
             LOG.warn("Model {} does not have a valid signature of the operator", manifest.getDigest());
         } else if (files.isEmpty() && manifest.getFilesCount() > 0) {
@@ -115,6 +119,7 @@ final class ModelStager implements ModelDownloader.Listener {
         manifest = ModelManifest.getDefaultInstance();
         staged = false;
         rejection = "";
+        lacksSignature = false;
         meter = new DownloadMeter(0);
         onQueued();
     }

@@ -8,31 +8,39 @@ import dev.koru.security.Signatures;
 import dev.koru.security.TrustRoots;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** Verifies the signatures of models and revert orders, and caches the results. Thread-safe, so the agents of one process share it. */
 public final class SignatureVerifier {
     private static final int MAX_CACHED_RESULTS = 256;
 
-    private final TrustRoots trustRoots;
-    private final Map<MessageLite, Boolean> results = new ConcurrentHashMap<>();
+    private record State(TrustRoots trustRoots, Map<MessageLite, Boolean> results) {}
+
+    private volatile State state;
 
     public SignatureVerifier(TrustRoots trustRoots) {
-        this.trustRoots = trustRoots;
+        state = new State(trustRoots, new ConcurrentHashMap<>());
+    }
+
+    /** Applies to what arrives from now on. A robot keeps the models and orders that it has verified. */
+    public void setTrustRoots(TrustRoots trustRoots) {
+        state = new State(trustRoots, new ConcurrentHashMap<>());
     }
 
     boolean isAuthentic(ModelManifest manifest) {
-        return verifyOnce(manifest, () -> Signatures.isAuthentic(manifest, trustRoots));
+        return verifyOnce(manifest, trustRoots -> Signatures.isAuthentic(manifest, trustRoots));
     }
 
     boolean isAuthentic(RevertOrder order) {
-        return verifyOnce(order, () -> OrderSignatures.isAuthentic(order, trustRoots));
+        return verifyOnce(order, trustRoots -> OrderSignatures.isAuthentic(order, trustRoots));
     }
 
-    private boolean verifyOnce(MessageLite message, BooleanSupplier verification) {
+    private boolean verifyOnce(MessageLite message, Predicate<TrustRoots> verification) {
+        State current = state;
+        Map<MessageLite, Boolean> results = current.results;
         if (results.size() > MAX_CACHED_RESULTS) {
             results.clear();
         }
-        return results.computeIfAbsent(message, absent -> verification.getAsBoolean());
+        return results.computeIfAbsent(message, absent -> verification.test(current.trustRoots));
     }
 }

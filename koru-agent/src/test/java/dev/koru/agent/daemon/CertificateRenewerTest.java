@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.agent.FakeCluster;
 import dev.koru.api.Validation;
+import dev.koru.protocol.wire.ClusterAddresses;
+import dev.koru.security.CertificateAuthority;
+import dev.koru.security.ClusterAuthority;
 import dev.koru.security.Credentials;
+import dev.koru.security.RootChain;
+import dev.koru.security.RootRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +20,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +32,10 @@ class CertificateRenewerTest {
 
     @TempDir
     Path directory;
+
+    private CertificateAuthority robotAuthority = FakeCluster.AUTHORITY.robots();
+    private RootChain clusterChain = RootChain.EMPTY;
+    private ClusterAddresses announcement = ClusterAddresses.getDefaultInstance();
 
     @ParameterizedTest
     @CsvSource({"0, 0", "170, 0", "190, 1", "-9000, 1"})
@@ -49,7 +59,7 @@ class CertificateRenewerTest {
 
     private void renewCertificate(X509Certificate issued, int elapsedDays) throws IOException {
         original.save(directory);
-        new CertificateRenewer(directory, original, credentials -> issued, renewals::add)
+        createRenewer(credentials -> issued)
                 .checkCredentials(Instant.now().plus(Duration.ofDays(elapsedDays)), 0, false);
     }
 
@@ -57,14 +67,10 @@ class CertificateRenewerTest {
     void refusedCertificateIsRenewedWhateverTheClockSaysAndAFailureIsRetriedSoon() throws IOException {
         original.save(directory);
         AtomicInteger attemptCount = new AtomicInteger();
-        CertificateRenewer renewer = new CertificateRenewer(
-                directory,
-                original,
-                credentials -> {
-                    Validation.require(attemptCount.incrementAndGet() > 1, "no controller is reachable");
-                    return credentials.identity().certificate();
-                },
-                renewals::add);
+        CertificateRenewer renewer = createRenewer(credentials -> {
+            Validation.require(attemptCount.incrementAndGet() > 1, "no controller is reachable");
+            return credentials.identity().certificate();
+        });
 
         renewer.checkCredentials(Instant.now(), 0, true);
         assertThat(renewer.findFailure()).get().asString().contains("no controller is reachable");
@@ -80,8 +86,7 @@ class CertificateRenewerTest {
         Credentials enrolled = FakeCluster.AUTHORITY.issueRobotCredentials("robot");
         enrolled.save(directory);
 
-        new CertificateRenewer(directory, original, credentials -> null, renewals::add)
-                .checkCredentials(Instant.now(), 0, true);
+        createRenewer(credentials -> null).checkCredentials(Instant.now(), 0, true);
 
         assertThat(renewals).containsExactly(enrolled);
     }
@@ -92,7 +97,7 @@ class CertificateRenewerTest {
         enrolled.save(directory);
         Path keyFile = directory.resolve("identity.key");
         String key = Files.readString(keyFile);
-        CertificateRenewer renewer = new CertificateRenewer(directory, original, credentials -> null, renewals::add);
+        CertificateRenewer renewer = createRenewer(credentials -> null);
         Files.writeString(keyFile, "");
         renewer.checkCredentials(Instant.now(), 0, false);
         Files.writeString(keyFile, key);
@@ -111,7 +116,7 @@ class CertificateRenewerTest {
                         "robot", original.identity().certificate().getPublicKey(), List.of(), Duration.ofDays(999));
         Path keyFile = directory.resolve("identity.key");
         String key = Files.readString(keyFile);
-        CertificateRenewer renewer = new CertificateRenewer(directory, original, credentials -> issued, renewals::add);
+        CertificateRenewer renewer = createRenewer(credentials -> issued);
         // A file cannot replace a directory, so the save fails at its first file.
         Files.delete(keyFile);
         Files.createDirectory(keyFile);
@@ -126,5 +131,79 @@ class CertificateRenewerTest {
                 .extracting(renewed -> renewed.identity().certificate())
                 .containsExactly(issued);
         assertThat(directory).isDirectoryNotContaining("glob:**.tmp");
+    }
+
+    @Test
+    void followsAnAnnouncedRotationWithinItsWindowAlthoughItHasJustRenewed() throws IOException {
+        original.save(directory);
+        CertificateRenewer renewer = createRenewer(this::certifyUnderCurrentRoot);
+        renewer.checkCredentials(Instant.now(), 0, true);
+
+        rotateRobotRoot(FakeCluster.AUTHORITY);
+        announcement = ClusterAddresses.newBuilder()
+                .setTrustVersion(2)
+                .setRenewalWindowSeconds(60)
+                .build();
+        renewer.checkCredentials(Instant.now(), 5000, false);
+        renewer.checkCredentials(Instant.now(), 65_000, false);
+
+        assertThat(CertificateRenewer.getFollowedVersion(Credentials.load(directory)))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void refusedRobotFindsARotationThatNoGatewayAnnounces() throws IOException {
+        original.save(directory);
+        CertificateRenewer renewer = createRenewer(this::certifyUnderCurrentRoot);
+        renewer.checkCredentials(Instant.now(), 0, true);
+
+        rotateRobotRoot(FakeCluster.AUTHORITY);
+        renewer.checkCredentials(Instant.now(), 5000, true);
+
+        assertThat(CertificateRenewer.getFollowedVersion(Credentials.load(directory)))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void refusesTheChainOfAnotherCluster() throws IOException {
+        original.save(directory);
+        rotateRobotRoot(ClusterAuthority.create());
+        CertificateRenewer renewer = createRenewer(this::certifyUnderCurrentRoot);
+
+        renewer.checkCredentials(Instant.now(), 0, true);
+
+        assertThat(renewer.findFailure()).get().asString().contains("does not continue the trusted version 1");
+        assertThat(Credentials.load(directory)).isEqualTo(original);
+    }
+
+    private void rotateRobotRoot(ClusterAuthority authority) {
+        ClusterAuthority rotated = authority.rotateRoots(RootRole.ROBOT);
+        robotAuthority = rotated.robots();
+        clusterChain = rotated.chain();
+    }
+
+    private X509Certificate certifyUnderCurrentRoot(Credentials credentials) {
+        return robotAuthority.issueCertificate(
+                "robot", credentials.identity().certificate().getPublicKey(), List.of(), Duration.ofDays(999));
+    }
+
+    private CertificateRenewer createRenewer(Function<Credentials, X509Certificate> issuer) {
+        CertificateSource source = new CertificateSource() {
+            @Override
+            public Renewal renewCertificate(Credentials credentials) {
+                return new Renewal(issuer.apply(credentials), clusterChain);
+            }
+
+            @Override
+            public int fetchTrustVersion(Credentials credentials) {
+                return clusterChain.getVersion();
+            }
+
+            @Override
+            public ClusterAddresses getAnnouncement() {
+                return announcement;
+            }
+        };
+        return new CertificateRenewer(directory, original, source, false, renewals::add);
     }
 }

@@ -57,7 +57,7 @@ public final class SigningKeyCommand {
         @Override
         protected void execute(KoruClient client) throws IOException {
             Identity operator =
-                    Credentials.loadOperator(connection.getClusterDirectory()).identity();
+                    Credentials.loadOperator(connection.getClusterDirectory()).getCompatibleIdentity();
             Function<PublicKey, SigningKeyInfo> registration = key -> client.call(
                     PolicyEndpoints.CREATE_SIGNING_KEY,
                     new SigningKeyRequest(

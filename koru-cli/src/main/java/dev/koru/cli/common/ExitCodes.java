@@ -26,5 +26,8 @@ public final class ExitCodes {
     /** The backup is saved and can be restored, but lacks the files of a model. */
     public static final int BACKUP_INCOMPLETE = 11;
 
+    /** The rotation or retirement of a root key is saved, but some node has not confirmed it. */
+    public static final int ROTATION_INCOMPLETE = 12;
+
     private ExitCodes() {}
 }

@@ -98,7 +98,7 @@ final class RegisterCommand extends ApiCommand {
     protected void execute(KoruClient client) throws IOException {
         PrivateKey signingKey = signingKeyFile == null
                 ? Credentials.loadOperator(connection.getClusterDirectory())
-                        .identity()
+                        .getCompatibleIdentity()
                         .privateKey()
                 : Pem.parsePrivateKey(Files.readString(signingKeyFile));
         Validation.requireName("name", name);

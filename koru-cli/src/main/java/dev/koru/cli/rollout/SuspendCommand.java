@@ -48,7 +48,9 @@ final class SuspendCommand implements Callable<Integer> {
         Credentials operator = Credentials.loadOperator(root);
         try (SystemEnvironment environment = new SystemEnvironment(root, operator)) {
             RolloutSuspender.Result result = new RolloutSuspender(
-                            environment.getNetwork(), environment.createEventLoop("suspend"), operator.identity())
+                            environment.getNetwork(),
+                            environment.createEventLoop("suspend"),
+                            operator.getCompatibleIdentity())
                     .suspend(gateways, rollout, reason)
                     .join();
             if (result.acceptingGateways().isEmpty()) {

@@ -16,6 +16,7 @@ import dev.koru.controller.proto.TokenRecord;
 import dev.koru.controller.replica.TokenCache;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.StoredDocuments;
+import dev.koru.controller.state.TrustControl;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -102,8 +103,8 @@ public final class AccessService implements AccessApi {
     @Override
     public CompletableFuture<List<TokenInfo>> listTokens() {
         return requests.readState()
-                .thenApply(state ->
-                        selectTokens(state.getTokensList(), token -> true).toList());
+                .thenApply(state -> selectTokens(state.getTokensList(), token -> !TrustControl.isEmergencyKey(token))
+                        .toList());
     }
 
     @Override

@@ -14,6 +14,7 @@ import dev.koru.api.report.ReportApi;
 import dev.koru.api.robot.HoldApi;
 import dev.koru.api.robot.RobotApi;
 import dev.koru.api.rollout.RolloutApi;
+import dev.koru.api.trust.TrustApi;
 import dev.koru.api.webhook.WebhookApi;
 
 /** The services that together implement the API. */
@@ -31,5 +32,6 @@ public record ApiServices(
         AccessApi access,
         EnrollmentApi enrollment,
         PolicyApi policy,
+        TrustApi trust,
         WebhookApi webhooks)
         implements ControllerApi {}

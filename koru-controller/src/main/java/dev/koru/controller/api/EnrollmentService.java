@@ -1,6 +1,7 @@
 package dev.koru.controller.api;
 
 import dev.koru.api.ApiException;
+import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
 import dev.koru.api.Validation;
 import dev.koru.api.access.Enrollment;
@@ -10,6 +11,7 @@ import dev.koru.api.access.EnrollmentRequest;
 import dev.koru.api.access.RenewalRequest;
 import dev.koru.api.access.RobotRevocation;
 import dev.koru.api.fleet.Robot;
+import dev.koru.cluster.NodeTrust;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ChangeAccess;
 import dev.koru.controller.proto.Command;
@@ -23,11 +25,13 @@ import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.RobotStatusQuery;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.security.CertificateAuthority;
+import dev.koru.security.Certificates;
 import dev.koru.security.ClusterAuthority;
 import dev.koru.security.Identity;
+import dev.koru.security.NodeKeyring;
 import dev.koru.security.Pem;
+import dev.koru.security.RootRole;
 import dev.koru.security.TrustRoots;
-import java.security.GeneralSecurityException;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -35,6 +39,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,19 +49,15 @@ public final class EnrollmentService implements EnrollmentApi {
 
     private final RequestExecutor requests;
     private final PartitionCaller partitions;
-    private final TrustRoots trustRoots;
-    private final CertificateAuthority robotAuthority;
+    private final NodeTrust trust;
     private final RobotIndex robotIndex = new RobotIndex();
 
-    public EnrollmentService(
-            RequestExecutor requests,
-            PartitionCaller partitions,
-            TrustRoots trustRoots,
-            CertificateAuthority robotAuthority) {
+    private record VerifiedCertificate(X509Certificate certificate, boolean hasCurrentIssuer) {}
+
+    public EnrollmentService(RequestExecutor requests, PartitionCaller partitions, NodeTrust trust) {
         this.partitions = partitions;
         this.requests = requests;
-        this.trustRoots = trustRoots;
-        this.robotAuthority = robotAuthority;
+        this.trust = trust;
     }
 
     /** Every attempt issues a certificate and is audited, so the command has no idempotency key to look up. */
@@ -86,10 +87,14 @@ public final class EnrollmentService implements EnrollmentApi {
         // The request has no token, so the certificate is verified before it may cause any work on the replica.
         return CompletableFuture.supplyAsync(
                         () -> verifyCertificate(request.certificatePem()), requests.getBulkWorker())
-                .thenCompose(certificate -> requests.readState()
-                        .thenCompose(state -> recoverEnrollment(state, certificate))
+                .thenCompose(verified -> requests.readState()
+                        .thenCompose(state -> verified.hasCurrentIssuer
+                                ? recoverEnrollment(state, verified.certificate)
+                                : CompletableFuture.completedFuture(checkEnrolled(state, verified.certificate)))
                         .thenApply(state -> issueCertificate(
-                                state, Identity.getSubjectName(certificate), certificate.getPublicKey())));
+                                state,
+                                Identity.getSubjectName(verified.certificate),
+                                verified.certificate.getPublicKey())));
     }
 
     @Override
@@ -188,14 +193,29 @@ public final class EnrollmentService implements EnrollmentApi {
     }
 
     /** An expired certificate is accepted, so that a robot returns from storage with its old key. */
-    private X509Certificate verifyCertificate(String pem) {
+    private VerifiedCertificate verifyCertificate(String pem) {
         X509Certificate certificate = parseField("certificate_pem", pem, Pem::parseCertificate);
-        try {
-            certificate.verify(trustRoots.robot().getPublicKey());
-        } catch (GeneralSecurityException e) {
+        TrustRoots roots = trust.getKeyring().trustRoots();
+        boolean hasCurrentIssuer = Certificates.isSignedBy(certificate, roots.robot());
+        if (!hasCurrentIssuer
+                && Stream.concat(
+                                roots.chain().findPreviousRoot(RootRole.ROBOT).stream(),
+                                roots.listRetired(RootRole.ROBOT).stream())
+                        .noneMatch(root -> Certificates.isSignedBy(certificate, root))) {
             throw ApiException.forbidden("the certificate is not a robot certificate of this cluster");
         }
-        return certificate;
+        return new VerifiedCertificate(certificate, hasCurrentIssuer);
+    }
+
+    /** A replaced root may have leaked, so only the saved enrollment vouches for a key that it has certified. Returns {@code state}. */
+    private ControllerState checkEnrolled(ControllerState state, X509Certificate certificate) {
+        String robotName = Identity.getSubjectName(certificate);
+        if (!Enrollments.isEnrolled(state, getUnrevokedRobot(state, robotName).id())) {
+            throw ApiException.forbidden(
+                    "the certificate of robot " + Validation.quote(robotName)
+                            + " is under a replaced root, and the cluster has no enrollment of its key; enroll the robot again");
+        }
+        return state;
     }
 
     private Enrollment issueCertificate(ControllerState state, String robotName, PublicKey key) {
@@ -204,19 +224,30 @@ public final class EnrollmentService implements EnrollmentApi {
             throw ApiException.forbidden("the key of robot " + Validation.quote(robotName)
                     + " was replaced or reset; enroll the robot again");
         }
+        NodeKeyring keyring = trust.getKeyring();
+        TrustRoots roots = keyring.trustRoots();
+        CertificateAuthority robotAuthority = keyring.findRobotAuthority()
+                .orElseThrow(() -> new ApiException(
+                        ErrorCode.UNAVAILABLE,
+                        "the leader lacks the current robot-ca key; repeat 'koru trust rotate robot-ca'"));
         return new Enrollment(
                 robotName,
                 state.getSettings().getClusterId(),
                 Pem.formatCertificate(robotAuthority.issueCertificate(
-                        robotName, key, List.of(), getIssueTime(state), ClusterAuthority.ROBOT_VALIDITY)),
-                Pem.formatCertificate(trustRoots.node()),
-                Pem.formatCertificate(trustRoots.robot()),
-                Pem.formatCertificate(trustRoots.operator()),
-                listGateways(state));
+                        robotName,
+                        key,
+                        List.of(),
+                        getIssueTime(state, robotAuthority),
+                        ClusterAuthority.ROBOT_VALIDITY)),
+                Pem.formatCertificate(roots.getOldestTrusted(RootRole.NODE)),
+                Pem.formatCertificate(roots.getOldestTrusted(RootRole.ROBOT)),
+                Pem.formatCertificate(roots.getOldestTrusted(RootRole.OPERATOR)),
+                listGateways(state),
+                roots.chain().isEmpty() ? null : roots.chain().formatBase64());
     }
 
     /** A leader whose clock is behind would issue expired certificates, so a later time that the cluster has seen prevails. */
-    private Instant getIssueTime(ControllerState state) {
+    private Instant getIssueTime(ControllerState state, CertificateAuthority robotAuthority) {
         Instant now = requests.getWallTime();
         Instant issueTime = Collections.max(List.of(
                 now,

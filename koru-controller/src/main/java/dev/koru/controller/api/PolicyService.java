@@ -30,14 +30,15 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Implements the policy and the signing keys. */
 public final class PolicyService implements PolicyApi {
     private final RequestExecutor requests;
-    private final TrustRoots trustRoots;
+    private final Supplier<TrustRoots> trustRoots;
 
-    public PolicyService(RequestExecutor requests, TrustRoots trustRoots) {
+    public PolicyService(RequestExecutor requests, Supplier<TrustRoots> trustRoots) {
         this.requests = requests;
         this.trustRoots = trustRoots;
     }
@@ -71,7 +72,7 @@ public final class PolicyService implements PolicyApi {
                                     "signature", request.signature(), Base64.getDecoder()::decode)))
                             .build();
                     Validation.require(
-                            Signatures.isAuthentic(key, trustRoots),
+                            Signatures.isAuthentic(key, trustRoots.get()),
                             "signature is not this cluster's operator signature of the key");
                     return requests.saveCommand(requests.createCommand(
                                     context,

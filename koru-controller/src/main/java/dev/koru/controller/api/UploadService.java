@@ -37,6 +37,7 @@ import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.ReleaseFile;
 import dev.koru.runtime.BlockingCall;
 import dev.koru.runtime.Cancellable;
+import dev.koru.security.Signatures;
 import dev.koru.security.TrustRoots;
 import java.io.IOException;
 import java.time.Duration;
@@ -62,7 +63,7 @@ public final class UploadService implements UploadApi {
     record AnnouncedUpload(ModelManifest manifest, List<ReleaseFile> files, List<FileRange> missingRanges) {}
 
     private final RequestExecutor requests;
-    private final TrustRoots trustRoots;
+    private final Supplier<TrustRoots> trustRoots;
     private final UploadWriter writer;
     private final UploadTracker tracker;
     private final ModelCopies copies;
@@ -81,7 +82,7 @@ public final class UploadService implements UploadApi {
         this.tracker = tracker;
         this.copies = copies;
         baselines = new BaselineCheck(requests, partitions);
-        trustRoots = context.trustRoots();
+        trustRoots = context::trustRoots;
         diskProblem = context.diskHealth()::getProblem;
     }
 
@@ -231,7 +232,11 @@ public final class UploadService implements UploadApi {
                             .setRequiresAnnouncement(FeatureLevels.supportsResumableUploads(state.getSettings()));
                     return copies.awaitMajority(state, manifest, request::recordProgress);
                 })
-                .thenCompose(replicated -> baselines.checkAndSave(command, state -> {}))
+                .thenCompose(replicated -> baselines.checkAndSave(
+                        command,
+                        state -> Validation.require(
+                                Signatures.isAuthentic(manifest, trustRoots.get()),
+                                "the signer was retired during the upload; register the model again")))
                 .thenApply(state -> ModelService.describeModel(Models.getModel(state, manifest.getDigest())));
     }
 
@@ -264,7 +269,7 @@ public final class UploadService implements UploadApi {
                 requests.saveCommand(Commands.createCommand(Commands.SYSTEM_ACTOR));
                 throw createDiskError(problem);
             }
-            ModelManifest manifest = SigningKeys.identifySigner(state, createManifest(registration), trustRoots);
+            ModelManifest manifest = SigningKeys.identifySigner(state, createManifest(registration), trustRoots.get());
             Models.checkUniqueness(state, manifest);
             return manifest;
         });

@@ -351,6 +351,7 @@ public final class Replica {
 
     private void adoptTopology(ControllerState state) {
         context.directory().update(state.getStamp(), state.getTopology());
+        context.trust().acceptSettings(state.getSettings());
         List<String> nodeNames = context.directory().getNodeNames(Topology.Node::getController);
         if (!nodeNames.equals(desiredNodeNames)) {
             desiredNodeNames = nodeNames;

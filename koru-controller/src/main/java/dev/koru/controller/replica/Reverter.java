@@ -16,9 +16,11 @@ import dev.koru.controller.state.Enrollments;
 import dev.koru.controller.state.OrderBuilder;
 import dev.koru.controller.state.OrderControl;
 import dev.koru.controller.state.OrderParts;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.security.OrderSignatures;
+import dev.koru.security.RootRole;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -122,7 +124,8 @@ public final class Reverter {
         if (isKnown(order)) {
             return;
         }
-        if (context.isAuthentic(order)) {
+        // The sender may have accepted the order before the retirement, and could sign a node's order itself.
+        if (context.isAuthentic(order) || context.hasRetiredSigner(order)) {
             adoptOrder(order);
         } else {
             LOG.warn(
@@ -158,8 +161,7 @@ public final class Reverter {
     void start() {
         replica.getEventLoop().scheduleRepeating(REPEAT_PERIOD, this::repeatOrders);
         // The first signature of a process takes far longer than the others.
-        warmUpWorker.execute(() -> OrderSignatures.signAsNode(
-                RevertOrder.newBuilder(), context.credentials().identity()));
+        warmUpWorker.execute(() -> context.signOrder(RevertOrder.newBuilder()));
     }
 
     void settleOrders(ControllerState state) {
@@ -248,8 +250,7 @@ public final class Reverter {
         if (pendingOrders.containsKey(unsigned.getOrderId()) || pendingOrders.size() >= MAX_ISSUED_ORDERS) {
             return findOrder(unsigned.getOrderId());
         }
-        RevertOrder order =
-                OrderSignatures.signAsNode(unsigned, context.credentials().identity());
+        RevertOrder order = context.signOrder(unsigned);
         return order.getSerializedSize() - order.getCommand().size() > RevertOrders.MAX_ORDER_BYTES
                 ? Optional.empty()
                 : adoptOrder(order);
@@ -258,7 +259,12 @@ public final class Reverter {
     private void sendOrder(RevertOrder order) {
         listener.accept(order);
         if (replica.isLeader() && proposedOrderIds.add(order.getOrderId())) {
-            replica.propose(OrderControl.createCommand(replica.getState(), order))
+            Command.Builder command = OrderControl.createCommand(replica.getState(), order).toBuilder();
+            command.setHasRetiredSigner(
+                    FeatureLevels.supportsKeyRotation(replica.getState().getSettings())
+                            && OrderSignatures.getSignerRole(order) == RootRole.OPERATOR
+                            && context.hasRetiredSigner(order));
+            replica.propose(command.build())
                     .whenComplete((state, failure) -> proposedOrderIds.remove(order.getOrderId()));
         }
     }

@@ -2,6 +2,7 @@ package dev.koru.controller.service;
 
 import dev.koru.cluster.NodeContext;
 import dev.koru.cluster.NodeDirectory;
+import dev.koru.cluster.NodeTrust;
 import dev.koru.consensus.LogStatus;
 import dev.koru.controller.gate.GateRunner;
 import dev.koru.controller.gate.PartitionTracker;
@@ -62,6 +63,7 @@ public final class NodeService {
     private final String nodeName;
     private final Supplier<String> diskProblem;
     private final NodeDirectory directory;
+    private final NodeTrust trust;
     private final ModelFileMonitor modelFiles;
     private PublishedView view = PublishedView.EMPTY;
     private CompletableFuture<?> forwarding = CompletableFuture.allOf();
@@ -76,6 +78,7 @@ public final class NodeService {
             ModelFileMonitor modelFiles) {
         this.modelFiles = modelFiles;
         directory = context.directory();
+        trust = context.trust();
         this.partitions = partitions;
         this.replica = replica;
         this.gateRunner = gateRunner;
@@ -170,6 +173,7 @@ public final class NodeService {
                 replica.rejoinGroup(request.getRejoinOrder().getGeneration());
                 sendReplicaStatus(session);
             }
+            case NODE_KEYS -> trust.installKeys(request.getNodeKeys()).thenAccept(session::sendResponse);
             case SUPERSEDED_VIEW -> recovery.recoverRevocations(request.getSupersededView());
             case PROMOTION_REPORTS -> recovery.savePromotions(session, request.getPromotionReports());
             case HOLD_REPORTS -> holds.saveHolds(session, request.getHoldReports());

@@ -11,14 +11,13 @@ import dev.koru.protocol.wire.ControllerResponse;
 import dev.koru.protocol.wire.PartitionUpdate;
 import dev.koru.protocol.wire.PromotionReports;
 import dev.koru.protocol.wire.ViewUpdate;
+import dev.koru.security.Credentials;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Saves what gateways, partitions and operators supply after a loss. Runs on the replica's event loop. */
 public final class RecoveryHandler {
-    /** The certificate name that may create an admin token. It is no valid node name, so no server's key suffices. */
-    public static final String AUTHORITY_PEER_NAME = "cluster authority";
 
     private final Replica replica;
     private CompletableFuture<?> pendingRecovery = CompletableFuture.allOf();
@@ -51,7 +50,7 @@ public final class RecoveryHandler {
 
     void createAdminToken(NodeSession session, String secretSha256) {
         Command command = Generations.createAdminTokenCommand(secretSha256);
-        CompletableFuture<String> savedName = session.getPeerName().equals(AUTHORITY_PEER_NAME)
+        CompletableFuture<String> savedName = session.getPeerName().equals(Credentials.AUTHORITY_PEER_NAME)
                 ? replica.confirmAndPropose(command)
                         .handle((state, failure) ->
                                 failure == null ? command.getCreateToken().getName() : "")

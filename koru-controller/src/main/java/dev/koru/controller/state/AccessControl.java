@@ -65,6 +65,8 @@ public final class AccessControl {
             case ENROLL -> Enrollments.enrollRobot(transaction, access, command.getEnroll());
             case RESET_ENROLLMENT_ROBOT_ID -> Enrollments.withdrawKey(access, command.getResetEnrollmentRobotId());
             case ENROLLMENT_GATEWAYS -> access.setEnrollmentGateways(command.getEnrollmentGateways());
+            case TRUST_CHAIN -> TrustControl.extendChain(transaction, command.getTrustChain());
+            case EMERGENCY_KEY -> TrustControl.saveEmergencyKey(transaction, command.getEmergencyKey());
             case CHANGE_NOT_SET -> throw ApiException.invalid("the command has no change");
         }
         transaction.getState().setAccess(access);

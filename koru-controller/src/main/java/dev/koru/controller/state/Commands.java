@@ -63,6 +63,7 @@ public final class Commands {
 
     private static ControllerState applyToComponent(ControllerState state, Command command) {
         Transaction transaction = new Transaction(Upgrades.raiseLevel(state, command.getFeatureLevel()), command);
+        TrustControl.checkOrderSigner(command);
         if (!OrderControl.isReturnedOrder(state, command)) {
             AccessControl.checkActor(transaction);
         }

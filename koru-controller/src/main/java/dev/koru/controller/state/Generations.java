@@ -136,7 +136,9 @@ public final class Generations {
             ControllerState state, String clusterId, String adminSecretSha256) {
         return Commands.applyCommand(
                 state.toBuilder()
-                        .setSettings(state.getSettings().toBuilder().setClusterId(clusterId))
+                        .setSettings(state.getSettings().toBuilder()
+                                .setClusterId(clusterId)
+                                .clearTrustChain())
                         .clearWebhooks()
                         .build(),
                 createAdminTokenCommand(adminSecretSha256));

@@ -173,13 +173,13 @@ public final class OrderControl {
      * has no idempotency key, because a repetition of the original request would conflict with it.
      */
     private static Command.Builder reconstructCommand(ControllerState state, RevertOrder order) {
-        boolean suspension = order.getActor().isEmpty();
+        boolean suspension = order.getActor().isEmpty() || order.getEmergency();
         Optional<Command.Builder> request = parseRevert(order.getRequest());
         // After a restore, the key may belong to another request.
         boolean keepsKey =
                 request.isPresent() && !order.getIdempotencyKey().isEmpty() && !predatesRestore(state, order);
         Command.Builder command = Commands.createCommand(Origin.newBuilder()
-                        .setActor(suspension ? Commands.SYSTEM_ACTOR : order.getActor())
+                        .setActor(order.getActor().isEmpty() ? Commands.SYSTEM_ACTOR : order.getActor())
                         .setOrderEpochMillis(order.getIssueEpochMillis())
                         .setIdempotencyKey(keepsKey ? order.getIdempotencyKey() : ""))
                 .setReason(order.getReason());

@@ -35,7 +35,7 @@ public final class SigningKeys {
                                 .map(record -> manifest.toBuilder()
                                         .setSigningKey(record.getKey())
                                         .build()))
-                .filter(candidate -> Signatures.isAuthentic(candidate, trustRoots))
+                .filter(candidate -> Signatures.hasTrustedSignature(candidate, trustRoots))
                 .findFirst()
                 .orElseThrow(() -> ApiException.invalid(
                         "signature is not this cluster's operator signature of the digest, nor that of a signing key"));

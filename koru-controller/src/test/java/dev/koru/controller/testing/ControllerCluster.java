@@ -21,8 +21,10 @@ import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.api.rollout.StageSpec;
 import dev.koru.cluster.ClusterView;
+import dev.koru.cluster.DiskHealth;
 import dev.koru.cluster.NodeContext;
 import dev.koru.cluster.NodeDirectory;
+import dev.koru.cluster.NodeTrust;
 import dev.koru.controller.ClusterBootstrap;
 import dev.koru.controller.Controller;
 import dev.koru.controller.ControllerOptions;
@@ -31,9 +33,11 @@ import dev.koru.controller.state.PartitionPlacement;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.Topology;
+import dev.koru.runtime.Environment;
 import dev.koru.security.ClusterAuthority;
 import dev.koru.security.Credentials;
 import dev.koru.security.Identity;
+import dev.koru.security.NodeKeyring;
 import dev.koru.security.Signatures;
 import dev.koru.testkit.SimulatedMachine;
 import dev.koru.testkit.Simulation;
@@ -187,11 +191,7 @@ public final class ControllerCluster {
         try {
             registries.put(name, new SimpleMeterRegistry());
             controllers.put(
-                    name,
-                    Controller.start(
-                            startProcess(name),
-                            registries.get(name),
-                            new ControllerOptions(AUTHORITY.robots(), 2L << 30)));
+                    name, Controller.start(startProcess(name), registries.get(name), new ControllerOptions(2L << 30)));
             return controllers.get(name);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -315,6 +315,19 @@ public final class ControllerCluster {
         Topology topology =
                 knownTopologies.computeIfAbsent(name, added -> awaitView().topology());
         NodeDirectory directory = new NodeDirectory(topology, List.of(), changed -> knownTopologies.put(name, changed));
-        return new NodeContext(getMachine(name).start(), CLUSTER_ID, name, directory, NODE_CREDENTIALS);
+        Environment environment = getMachine(name).start();
+        NodeKeyring keyring = NodeKeyring.fromCredentials(
+                NODE_CREDENTIALS, List.of(AUTHORITY.robots().root()));
+        try {
+            return new NodeContext(
+                    environment,
+                    CLUSTER_ID,
+                    name,
+                    directory,
+                    NodeTrust.open(environment, keyring),
+                    DiskHealth.UNPROBED);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -6,7 +6,6 @@ import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.FirstLevelOrders;
 import dev.koru.protocol.wire.RevertOrder;
-import dev.koru.security.OrderSignatures;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -40,13 +39,8 @@ public final class OrderMigration {
         for (DesiredState desired : view.assignments().getStatesList()) {
             String reason = desired.hasCandidate() ? reasonsByRolloutId.remove(desired.getRolloutId()) : null;
             if (reason != null) {
-                listener.accept(OrderSignatures.signAsNode(
-                        RevertOrders.createSuspension(
-                                context.clusterId(),
-                                desired.getCandidate().getDigest(),
-                                desired.getRolloutId(),
-                                reason),
-                        context.credentials().identity()));
+                listener.accept(context.signOrder(RevertOrders.createSuspension(
+                        context.clusterId(), desired.getCandidate().getDigest(), desired.getRolloutId(), reason)));
             }
         }
     }

@@ -10,6 +10,7 @@ import dev.koru.http.webhook.WebhookDispatcher;
 import io.javalin.config.RoutesConfig;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Connects the endpoints of every resource to the {@link ControllerApi}. */
 public final class ApiRoutes {
@@ -20,7 +21,7 @@ public final class ApiRoutes {
             RoutesConfig routes,
             ControllerApi controller,
             WebhookDispatcher webhooks,
-            HttpsTransport leaderTransport,
+            Supplier<HttpsTransport> leaderTransport,
             MeterRegistry registry) {
         RunningRequests runningRequests = new RunningRequests();
         EndpointRouter router = new EndpointRouter(
@@ -38,6 +39,7 @@ public final class ApiRoutes {
         ClusterRoutes.bindEndpoints(router, controller.cluster());
         AccessRoutes.bindEndpoints(router, controller.access(), controller.enrollment());
         PolicyRoutes.bindEndpoints(router, controller.policy());
+        TrustRoutes.bindEndpoints(router, controller.trust());
         WebhookRoutes.bindEndpoints(router, controller.webhooks(), webhooks);
         routes.get(
                 "/openapi.json",

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 
 /** Binds endpoints to handlers. Every request passes through the same authorization, limits and encoding. */
 final class EndpointRouter {
@@ -35,7 +36,7 @@ final class EndpointRouter {
 
     private final RoutesConfig routes;
     private final Authorizer authorizer;
-    private final HttpsTransport leaderTransport;
+    private final Supplier<HttpsTransport> leaderTransport;
     private final MeterRegistry registry;
     private final RunningRequests runningRequests;
     private final Semaphore slowRequestPermits = new Semaphore(MAX_SLOW_REQUEST_COUNT);
@@ -51,7 +52,7 @@ final class EndpointRouter {
     EndpointRouter(
             RoutesConfig routes,
             Authorizer authorizer,
-            HttpsTransport leaderTransport,
+            Supplier<HttpsTransport> leaderTransport,
             MeterRegistry registry,
             RunningRequests runningRequests) {
         this.routes = routes;
@@ -159,17 +160,19 @@ final class EndpointRouter {
 
     private <Q, R> byte[] forwardCall(Context context, Endpoint<Q, R> endpoint, ApiCall<Q> call, URI leaderUrl) {
         Endpoint<Q, R> target = endpoint.hasNameParameter() ? endpoint.forName(call.name()) : endpoint;
-        return leaderTransport.send(
-                leaderUrl,
-                ApiRequest.encode(
-                        target.withRawResponse(),
-                        call.request(),
-                        endpoint.kind().isUpload()
-                                ? new RequestBody(context.req().getContentLengthLong(), call::body)
-                                : null,
-                        Authorizer.findSecret(context),
-                        call.idempotencyKey()),
-                getTimeout(endpoint));
+        return leaderTransport
+                .get()
+                .send(
+                        leaderUrl,
+                        ApiRequest.encode(
+                                target.withRawResponse(),
+                                call.request(),
+                                endpoint.kind().isUpload()
+                                        ? new RequestBody(context.req().getContentLengthLong(), call::body)
+                                        : null,
+                                Authorizer.findSecret(context),
+                                call.idempotencyKey()),
+                        getTimeout(endpoint));
     }
 
     private static Duration getTimeout(Endpoint<?, ?> endpoint) {

@@ -7,7 +7,6 @@ import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.cluster.NodeDirectory;
 import dev.koru.controller.peer.NodeCaller;
-import dev.koru.controller.service.RecoveryHandler;
 import dev.koru.netty.SystemEnvironment;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.wire.ControllerRequest;
@@ -31,7 +30,7 @@ public record AdminTokenRecovery(ClusterDirectory directory) {
     public Result createToken() throws IOException, InterruptedException {
         ClusterDirectory.Description description = directory.readDescription();
         Credentials credentials = CertificateIssuer.load(directory.root())
-                .issueNodeCredentials(RecoveryHandler.AUTHORITY_PEER_NAME, SystemEnvironment.LOOPBACK_HOST);
+                .issueNodeCredentials(Credentials.AUTHORITY_PEER_NAME, SystemEnvironment.LOOPBACK_HOST);
         String secret = TokenSecrets.generateSecret();
         List<ControllerRequest> request = List.of(ControllerRequest.newBuilder()
                 .setAdminTokenSha256(TokenSecrets.computeDigest(secret))

@@ -1,5 +1,6 @@
 package dev.koru.server.backup;
 
+import dev.koru.api.Validation;
 import dev.koru.api.access.TokenSecrets;
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
@@ -45,6 +46,12 @@ public record ClusterRebuilder(ClusterDirectory directory, ClusterBackup backup)
     public ClusterDirectory.Description rebuildCluster(List<NodeSpec> nodes) throws IOException {
         ClusterDirectory.Description description = describeCluster(backup.state(), nodes);
         Regions.checkRegions(description.cluster().toTopology().getNodesList());
+        int backupVersion = backup.state().getSettings().getTrustChain().getDocumentsCount();
+        int ownVersion = CertificateIssuer.load(directory.root()).chain().getVersion();
+        Validation.require(
+                backupVersion <= ownVersion,
+                "the backup has trust version %d, but %s has only the keys of version %d; use a later copy of the cluster directory"
+                        .formatted(backupVersion, directory.root(), ownVersion));
         Path nodesDirectory = directory.getNodesDirectory();
         LocalDisk.open(nodesDirectory);
         for (NodeDirectoryLayout layout : directory.listNodeLayouts()) {

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -44,6 +45,7 @@ public final class SeedRun {
     private static final int REGION_SEED_INTERVAL = 3;
     private static final int RESTORE_SEED_INTERVAL = 3;
     private static final int GATE_COUNT_SEED_INTERVAL = 5;
+    private static final int ROTATION_SEED_INTERVAL = 7;
     private static final Duration PROBE_FAULT_DURATION = Duration.ofMinutes(3);
     /** The reference clock is exact. A robot's lease is up to 60 ms longer because its own clock is slow. */
     private static final Bounds BOUNDS = Bounds.withTolerances(2, 70);
@@ -54,6 +56,7 @@ public final class SeedRun {
     private final VirtualFleet fleet;
     private final VirtualClient client;
     private final VirtualOperator operator;
+    private final Optional<VirtualRotation> rotation;
 
     private SeedRun(long seed) throws IOException {
         this.seed = seed;
@@ -68,6 +71,9 @@ public final class SeedRun {
         }
         client = new VirtualClient(simulation, cluster);
         operator = new VirtualOperator(simulation, cluster, fleet, client);
+        rotation = seed % ROTATION_SEED_INTERVAL == 3
+                ? Optional.of(new VirtualRotation(simulation, cluster, client, operator))
+                : Optional.empty();
     }
 
     public static SeedResult runSeed(long seed) {
@@ -104,7 +110,9 @@ public final class SeedRun {
             // Many faults then outlast it, so the leader replaces replicas during the others.
             retryCommand("shorten the node failure timeout", () -> operator.setNodeFailureTimeout(10));
         }
-        fleet.startRobots(cluster.listGatewayAddresses());
+        fleet.startRobots(
+                cluster.listGatewayAddresses(),
+                rotation.map(VirtualRotation::getRobotVerifier).orElse(SharedCredentials.VERIFIER));
         SplittableRandom random = simulation.getRandom();
         long endMillis = simulation.getTimeMillis() + random.nextLong(40_000, 240_000);
 
@@ -114,6 +122,7 @@ public final class SeedRun {
         while (simulation.getTimeMillis() <= endMillis) {
             try {
                 operator.issueRandomCommand();
+                rotation.filter(present -> random.nextBoolean()).ifPresent(VirtualRotation::tryAdvance);
             } catch (ApiException e) {
                 LOG.info("A command failed at {} ms: {}", simulation.getTimeMillis(), e.getMessage());
             }
@@ -146,6 +155,7 @@ public final class SeedRun {
     /** Every member must recover, and a rollout must reach every robot, in half of the runs with one node down for good, and with regions in all runs without one of them. */
     private void runLivenessPhase() {
         waitUntil("recover every member", RECOVERY_TIMEOUT, this::hasRecovered);
+        rotation.ifPresent(present -> waitUntil("retire the previous roots", RECOVERY_TIMEOUT, present::tryAdvance));
         waitUntil("confirm the last rollback on every robot", RECOVERY_TIMEOUT, operator::isLastRollbackConfirmed);
         if (cluster.hasInitialMembers()
                 && (cluster.hasRegions() || simulation.getRandom().nextBoolean())) {
@@ -164,6 +174,7 @@ public final class SeedRun {
                 "activate a canary",
                 CONVERGENCE_TIMEOUT,
                 () -> robots.stream().anyMatch(robot -> robot.isRunning(model.getDigest())));
+        rotation.ifPresent(present -> present.suspendWithRetiredKey(model.getName()));
         waitUntil("promote the model", RECOVERY_TIMEOUT, () -> {
             operator.findActiveRollout().ifPresent(operator::advance);
             return operator.findActiveRollout().isEmpty();

@@ -7,6 +7,7 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Generations;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.ingest.IngestNode;
+import dev.koru.protocol.wire.NodeKeys;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.server.config.ClusterSpec;
@@ -28,6 +29,7 @@ final class VirtualCluster {
     private final Simulation simulation;
     private final ClusterSpec spec;
     private final List<VirtualNode> nodes = new ArrayList<>();
+    private NodeKeys spareNodeKeys = NodeKeys.getDefaultInstance();
 
     VirtualCluster(Simulation simulation) throws IOException {
         this(simulation, drawSpec(simulation));
@@ -90,6 +92,11 @@ final class VirtualCluster {
         }
     }
 
+    /** Sets what the cluster directory would add to the credentials of the nodes that start from now on. */
+    void setSpareNodeKeys(NodeKeys keys) {
+        spareNodeKeys = keys;
+    }
+
     List<VirtualNode> listNodes() {
         return List.copyOf(nodes);
     }
@@ -113,6 +120,7 @@ final class VirtualCluster {
     private VirtualNode startNode(NodeSpec nodeSpec) {
         VirtualNode node = new VirtualNode(
                 simulation, NodeConfig.create(CLUSTER_ID, nodeSpec, spec), SharedCredentials.AUTHORITY.getTrustRoots());
+        node.addKeys(spareNodeKeys);
         nodes.add(node);
         simulation.getNetwork().setLocation(node.getName(), node.getRegion());
         return node;

@@ -1,5 +1,6 @@
 package dev.koru.simulator.deterministic;
 
+import dev.koru.agent.fencing.SignatureVerifier;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
 import dev.koru.api.fleet.Selector;
@@ -41,7 +42,12 @@ final class VirtualFleet {
     }
 
     void startRobots(List<NodeAddress> gateways) {
-        inventory.forEach(row -> robots.add(new VirtualRobot(simulation, row.robotId(), gateways, takeoverIntervals)));
+        startRobots(gateways, SharedCredentials.VERIFIER);
+    }
+
+    void startRobots(List<NodeAddress> gateways, SignatureVerifier verifier) {
+        inventory.forEach(
+                row -> robots.add(new VirtualRobot(simulation, row.robotId(), gateways, takeoverIntervals, verifier)));
     }
 
     List<VirtualRobot> listRobots() {

@@ -2,6 +2,7 @@ package dev.koru.simulator.deterministic;
 
 import dev.koru.api.model.ModelRegistration;
 import dev.koru.protocol.ModelDigests;
+import dev.koru.security.Identity;
 import java.nio.charset.StandardCharsets;
 
 /** A model whose file content is its name. */
@@ -21,11 +22,15 @@ record VirtualModel(int number) {
     }
 
     ModelRegistration createRegistration() {
+        return createRegistration(SharedCredentials.AUTHORITY.operator());
+    }
+
+    ModelRegistration createRegistration(Identity operator) {
         return new ModelRegistration(
                 getName(),
                 getDigest(),
                 getContent().length,
-                SharedCredentials.signModel(getDigest()),
+                SharedCredentials.signModel(getDigest(), operator),
                 equals(INSTALLED));
     }
 }

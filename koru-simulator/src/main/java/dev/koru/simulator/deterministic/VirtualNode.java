@@ -5,15 +5,18 @@ import dev.koru.api.ControllerApi;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
+import dev.koru.cluster.NodeTrust;
 import dev.koru.consensus.LogOptions;
 import dev.koru.controller.Controller;
 import dev.koru.count.FleetCounts;
 import dev.koru.ingest.IngestOptions;
 import dev.koru.protocol.Components;
+import dev.koru.protocol.wire.NodeKeys;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
 import dev.koru.security.Credentials;
+import dev.koru.security.NodeKeyring;
 import dev.koru.security.TrustRoots;
 import dev.koru.server.Node;
 import dev.koru.server.config.NodeConfig;
@@ -24,6 +27,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -45,17 +49,25 @@ final class VirtualNode {
 
     private final Simulation simulation;
     private final NodeConfig config;
-    private final TrustRoots trustRoots;
+
     private final SimulatedMachine machine;
+    /** The content of the credentials directory, which survives every disk fault. */
+    private NodeKeyring keyring;
+
     private @Nullable Instance process;
     private IngestOptions ingestOptions = INGEST_OPTIONS;
     private int holdCount;
     private boolean diskFaulty;
 
     VirtualNode(Simulation simulation, NodeConfig config, TrustRoots trustRoots) {
-        this.trustRoots = trustRoots;
+
         this.simulation = simulation;
         this.config = config;
+        keyring = NodeKeyring.fromCredentials(
+                new Credentials(SharedCredentials.NODE.identity(), trustRoots),
+                config.node().roles().contains(NodeRole.CONTROLLER)
+                        ? List.of(SharedCredentials.AUTHORITY.robots().root())
+                        : List.of());
         machine = simulation.addMachine(config.node().name());
         machine.setClockRate(VirtualCluster.drawClockRate(simulation));
         machine.setHaltHandler(cause -> requireDiskError(getName(), cause, diskFaulty));
@@ -115,6 +127,11 @@ final class VirtualNode {
         };
     }
 
+    /** Adds to the credentials of a node that has not started yet. */
+    void addKeys(NodeKeys keys) {
+        keyring = keyring.addStoredKeys(keys);
+    }
+
     /** Gives the node an archive from its next start. */
     void setArchive(Disk archive) {
         ingestOptions = INGEST_OPTIONS.withArchive(() -> archive);
@@ -162,14 +179,12 @@ final class VirtualNode {
     private void startProcess() throws IOException {
         LOG.info("Starting {}", getName());
         Environment environment = machine.start();
-        Node node = new Node(
-                environment,
-                config,
-                new Credentials(SharedCredentials.NODE.identity(), trustRoots),
-                new CompositeMeterRegistry());
+        NodeTrust trust = NodeTrust.open(environment, keyring);
+        trust.addListener(changed -> keyring = changed);
+        Node node = new Node(environment, config, trust, new CompositeMeterRegistry());
         Controller controller = null;
         if (isController()) {
-            controller = node.startController(SharedCredentials.AUTHORITY.robots());
+            controller = node.startController();
         }
         if (getSpec().roles().contains(NodeRole.INGEST)) {
             node.startIngest(ingestOptions);

@@ -20,6 +20,7 @@ import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.api.rollout.StageSpec;
 import dev.koru.cluster.RolloutSuspender;
 import dev.koru.runtime.Environment;
+import dev.koru.security.Identity;
 import dev.koru.simulator.history.DecisionLog;
 import dev.koru.simulator.history.History;
 import dev.koru.testkit.Simulation;
@@ -47,7 +48,7 @@ final class VirtualOperator {
     private final VirtualCluster cluster;
     private final VirtualFleet fleet;
     private final VirtualClient client;
-    private final RolloutSuspender suspender;
+    private RolloutSuspender suspender;
     private final List<History.ProgressRead> progressReads = new ArrayList<>();
     private final Map<String, Long> revocationMillis = new HashMap<>();
 
@@ -65,6 +66,15 @@ final class VirtualOperator {
                 environment.createEventLoop("suspend"),
                 SharedCredentials.AUTHORITY.operator());
         remainingNodeChanges = simulation.getRandom().nextInt(3);
+    }
+
+    /** Has the operator key and the operator machine's network. */
+    RolloutSuspender getSuspender() {
+        return suspender;
+    }
+
+    void setOperatorKey(Identity key) {
+        suspender = new RolloutSuspender(suspender.network(), suspender.eventLoop(), key);
     }
 
     void loadFleet() {
@@ -278,7 +288,7 @@ final class VirtualOperator {
 
     void registerModel(VirtualModel model) {
         client.mutate((api, context) -> api.models()
-                .openUpload(model.createRegistration())
+                .openUpload(model.createRegistration(suspender.operator()))
                 .thenCompose(
                         upload -> upload.write(model.getContent()).thenCompose(written -> upload.commit(context))));
     }

@@ -1,6 +1,7 @@
 package dev.koru.simulator.deterministic;
 
 import com.google.protobuf.ByteString;
+import dev.koru.agent.fencing.SignatureVerifier;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.runtime.Environment;
@@ -32,6 +33,15 @@ final class VirtualRobot implements RobotHost {
     private boolean reporting = true;
 
     VirtualRobot(Simulation simulation, String name, List<NodeAddress> gateways, Map<Long, Integer> takeoverIntervals) {
+        this(simulation, name, gateways, takeoverIntervals, SharedCredentials.VERIFIER);
+    }
+
+    VirtualRobot(
+            Simulation simulation,
+            String name,
+            List<NodeAddress> gateways,
+            Map<Long, Integer> takeoverIntervals,
+            SignatureVerifier verifier) {
         this.simulation = simulation;
         this.takeoverIntervals = takeoverIntervals;
         machine = simulation.addMachine(name);
@@ -44,7 +54,7 @@ final class VirtualRobot implements RobotHost {
                         name,
                         gateways,
                         ByteString.copyFrom(VirtualModel.INSTALLED.getContent()),
-                        SharedCredentials.VERIFIER,
+                        verifier,
                         Duration.ofMillis(simulation.getRandom().nextLong(2000)),
                         LinkModel.IDEAL,
                         true),

@@ -1,0 +1,2 @@
+/** The rotation of root keys, and personal emergency keys. */
+package dev.koru.api.trust;
