@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param lateOnly whether to select only the late reports
  * @param cursor {@link ReportPage#nextCursor} of the previous page
  * @param limit maximum page size; 0 selects {@link #DEFAULT_LIMIT}
+ * @param component the component whose model each row names; {@code main} if absent. It filters nothing
  */
 public record ReportQuery(
         @Nullable String site,
@@ -20,7 +21,7 @@ public record ReportQuery(
         @Nullable Instant to,
         boolean lateOnly,
         @Nullable String cursor,
-        int limit) {
+        int limit, @Nullable String component) {
     public static final int DEFAULT_LIMIT = 1000;
 
     public ReportQuery {
@@ -30,7 +31,10 @@ public record ReportQuery(
         limit = limit == 0 ? DEFAULT_LIMIT : limit;
     }
 
-    public ReportQuery withCursor(String nextCursor) {
-        return new ReportQuery(site, robotId, from, to, lateOnly, nextCursor, limit);
+    /** Names the models of the component "main". */
+public ReportQuery(@Nullable String site, @Nullable String robotId, @Nullable Instant from, @Nullable Instant to, boolean lateOnly, @Nullable String cursor, int limit) { this(site, robotId, from, to, lateOnly, cursor, limit, null); }
+
+public ReportQuery withCursor(String nextCursor) {
+        return new ReportQuery(site, robotId, from, to, lateOnly, nextCursor, limit, component);
     }
 }

@@ -11,7 +11,7 @@ public final class ComponentOption {
     @Option(
             names = "--component",
             paramLabel = "NAME",
-            description = "One of the robots' independently released models (default: main).")
+            description = "The component, one of a robot's independently released models (default: main).")
     String name = Components.MAIN_DISPLAY_NAME;
 
     /** Returns null for "main", so that a controller which predates components accepts the request. */

@@ -1,4 +1,6 @@
 package dev.koru.cli.report;
+import picocli.CommandLine.Mixin;
+import dev.koru.cli.common.ComponentOption;
 
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.Endpoint;
@@ -43,8 +45,11 @@ final class ReportFilter {
     @Option(names = "--late", description = "Only reports that were over 10 s old on arrival.")
     boolean lateOnly;
 
-    ReportQuery createQuery(int pageSize) {
-        return new ReportQuery(site, robotId, from, to, lateOnly, null, pageSize);
+    @Mixin
+ComponentOption component;
+
+ReportQuery createQuery(int pageSize) {
+        return new ReportQuery(site, robotId, from, to, lateOnly, null, pageSize, component.getName());
     }
 
     /** Returns the matching reports, fetching each page when the stream reaches it. */

@@ -1,4 +1,6 @@
 package dev.koru.controller.api;
+import dev.koru.controller.state.ComponentStates;
+import dev.koru.protocol.Components;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -61,7 +63,7 @@ public record ReportPager(PartitionCaller partitions, Executor worker) {
 
     /** Completes on the worker. */
     private CompletableFuture<Page> fetchPage(ControllerState state, ReportQuery query, boolean summed) {
-        List<Integer> partitionIds = selectPartitions(state, query.site());
+        List<Integer> partitionIds = selectPartitions(ComponentStates.selectByName(state, query.component()), query.site());
         Matcher cursor = CURSOR.matcher(
                 Objects.requireNonNullElse(query.cursor(), formatCursor(partitionIds.get(0), ByteString.EMPTY)));
         Validation.require(
@@ -139,7 +141,7 @@ public record ReportPager(PartitionCaller partitions, Executor worker) {
     }
 
     public static dev.koru.protocol.wire.ReportQuery.Builder convertQuery(ReportQuery query) {
-        var converted = dev.koru.protocol.wire.ReportQuery.newBuilder().setLimit(query.limit());
+        var converted = dev.koru.protocol.wire.ReportQuery.newBuilder().setLimit(query.limit()).setComponent(Components.toWireName(Objects.requireNonNullElse(query.component(), Components.MAIN)));
         Optional.ofNullable(query.site()).ifPresent(converted::addSiteNames);
         Optional.ofNullable(query.robotId()).ifPresent(converted::addRobotNames);
         try {

@@ -1,4 +1,5 @@
 package dev.koru.controller.api;
+import java.util.Optional;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
@@ -62,7 +63,17 @@ final class RolloutPlanner {
         StartValidator.checkStart(state, spec.name(), model.getDigest(), targets, retry, spec.takeOver());
     }
 
-    BitSet getTargets() {
+    /** Removes {@code unsupported} from the targets, and returns a note if that changes them. */
+Optional<String> omitUnsupportedCohorts(BitSet unsupported) {
+ BitSet omitted = Cohorts.intersect(targets, unsupported);
+ targets.andNot(omitted);
+ if (targets.isEmpty()) {
+  throw ApiException.conflict("the agents of all target cohorts predate components; upgrade them first");
+ }
+ return omitted.isEmpty() ? Optional.empty() : Optional.of(Cohorts.describeSet(state.getInventory(), omitted) + ", are left out, because their agents predate components. Roll the model out again after their upgrade.");
+}
+
+BitSet getTargets() {
         return targets;
     }
 

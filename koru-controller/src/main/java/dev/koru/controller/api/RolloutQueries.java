@@ -1,4 +1,5 @@
 package dev.koru.controller.api;
+import java.util.BitSet;
 
 import dev.koru.api.PageQuery;
 import dev.koru.api.rollout.Decision;
@@ -85,7 +86,10 @@ final class RolloutQueries {
         });
     }
 
-    CompletableFuture<Explanation> explainRollout(String rollout) {
+    /** Returns the cohorts whose agents could not run a model of {@code component}. */
+CompletableFuture<BitSet> findUnsupportedCohorts(String component) { return requests.callOnReplica(() -> tracker.findUnsupportedCohorts(component)); }
+
+CompletableFuture<Explanation> explainRollout(String rollout) {
         return readRollouts(matchRollout(rollout), true).thenApply(describer -> describer.explainRollout(rollout));
     }
 

@@ -1,4 +1,5 @@
 package dev.koru.controller.api;
+import java.util.BitSet;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.MutationContext;
@@ -176,9 +177,14 @@ final class RolloutStarter {
     private CompletableFuture<StartRollout.Builder> createRollout(
             ControllerState clusterState, RolloutSpec spec, boolean retry, boolean reproducible) {
         ControllerState state = ComponentStates.selectByModel(clusterState, spec.model());
+return queries.findUnsupportedCohorts(state.getSelectedComponent()).thenComposeAsync(unsupported -> createRollout(state, spec, retry, reproducible, unsupported), requests.getBulkWorker());
+}
+
+private CompletableFuture<StartRollout.Builder> createRollout(ControllerState state, RolloutSpec spec, boolean retry, boolean reproducible, BitSet unsupportedCohortIds) {
         FreezeWindows.checkWindows(spec);
         RolloutPlanner planner = new RolloutPlanner(state, spec, retry);
-        heapLimit.checkStart(state, planner.getTargets().cardinality());
+        Optional<String> omission = planner.omitUnsupportedCohorts(unsupportedCohortIds);
+heapLimit.checkStart(state, planner.getTargets().cardinality());
         long seed = spec.seed() == null ? requests.generateNumber(MAX_GENERATED_SEED) : spec.seed();
         Executor worker = requests.getBulkWorker();
         return GatePlans.fetchHistory(partitions, state, planner.getTargets(), worker)
@@ -195,15 +201,15 @@ final class RolloutStarter {
                                                     .getManifest()
                                                     .getDigest()));
                             return requests.startOnReplica(() -> gateRunner.prepareStart(rollout))
-                                    .thenApplyAsync(start -> addDescription(start, plan), worker);
+                                    .thenApplyAsync(start -> addDescription(start, plan, omission.stream().toList()), worker);
                         },
                         worker);
     }
 
-    private static StartRollout.Builder addDescription(StartRollout.Builder start, GatePlan plan) {
+    private static StartRollout.Builder addDescription(StartRollout.Builder start, GatePlan plan, List<String> notes) {
         RolloutPlan description = PlanDescriber.describePlan(
                 start.getRollout(), plan, start.getFirstStep().getAdvance().getAddedCohortIdsList());
         return start.setRollout(start.getRollout().toBuilder()
-                .setPlan(StoredDocuments.writeDocument(description, StoredPlan.newBuilder())));
+                .setPlan(StoredDocuments.writeDocument(description, StoredPlan.newBuilder().addAllNotes(notes))));
     }
 }

@@ -1,4 +1,5 @@
 package dev.koru.controller.gate;
+import java.util.BitSet;
 
 import dev.koru.gate.state.Conditions;
 import dev.koru.protocol.Components;
@@ -58,7 +59,19 @@ public final class PartitionTracker {
                 .toList();
     }
 
-    /** Returns whether {@link #listObservedModels} has recent data of every partition. */
+    /** Returns the cohorts in which every robot that has connected has an agent that predates components. */
+public BitSet findUnsupportedCohorts(String component) {
+ BitSet cohortIds = new BitSet();
+ for (ObservedModels observed : observedModels.values()) {
+  if (observed.containsComponentModels(component)) {
+   observed.getCountsList().forEach(count -> cohortIds.set(count.getCohortId()));
+   observed.getComponentModelsOrThrow(component).getCountsList().forEach(count -> cohortIds.clear(count.getCohortId()));
+  }
+ }
+ return cohortIds;
+}
+
+/** Returns whether {@link #listObservedModels} has recent data of every partition. */
     public boolean hasCurrentObservations(int partitionCount) {
         return countSilentPartitions(partitionCount) == 0;
     }

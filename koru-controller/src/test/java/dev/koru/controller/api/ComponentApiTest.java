@@ -1,4 +1,7 @@
 package dev.koru.controller.api;
+import dev.koru.protocol.wire.ObservedModels;
+import dev.koru.api.model.ModelRegistration;
+import java.util.stream.IntStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -65,7 +68,27 @@ class ComponentApiTest {
     }
 
     @Test
-    void namesTheCauseOfABadComponent() {
+void leavesOutTheCohortsWhoseAgentsAllPredateComponents() {
+ ObservedModels.Builder all = ObservedModels.newBuilder();
+ IntStream.range(0, 40).forEach(cohortId -> all.addCountsBuilder().setCohortId(cohortId).setConnectedRobotCount(10));
+ ObservedModels upgraded = ObservedModels.newBuilder().addAllCounts(all.getCountsList().subList(0, 37)).build();
+ cluster.getEdge().setObservedModels(all.putComponentModels("grasping", upgraded).build());
+ cluster.runSeconds(2);
+
+ assertThat(startRollout("grip", "g2").targetCohortCount()).isEqualTo(37);
+ assertThat(cluster.call(api -> api.rollouts().getPlan("grip")).notes()).anyMatch(note -> note.startsWith("30 robots") && note.contains("predate components"));
+ assertThat(cluster.startRelease().targetCohortCount()).isEqualTo(40);
+}
+
+@Test
+void theSignatureMustCoverTheRequirements() {
+ ModelRegistration plain = ControllerCluster.createRegistration("n1", false, ControllerCluster.AUTHORITY.operator());
+ ModelRegistration declared = new ModelRegistration("n1", plain.digest(), plain.sizeBytes(), plain.signature(), false, false, 0, "navigation", null, "grasping>=1");
+
+ assertThatThrownBy(() -> cluster.uploadModel(declared, ControllerCluster.createContent("n1"))).hasMessageContaining("signature");
+}
+
+@Test void namesTheCauseOfABadComponent() {
         assertThatThrownBy(() -> registerModel("n1", "Navigation", false))
                 .hasMessageContaining("component must have 1 to 32 lowercase");
         assertThatThrownBy(() -> registerModel("g2", "navigation", false))

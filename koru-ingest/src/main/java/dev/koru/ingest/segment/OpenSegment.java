@@ -1,4 +1,5 @@
 package dev.koru.ingest.segment;
+import dev.koru.ingest.proto.ComponentModelIds;
 
 import dev.koru.ingest.encoding.ByteWriter;
 import dev.koru.ingest.proto.SegmentRows;
@@ -65,7 +66,10 @@ public final class OpenSegment {
         return streams.getNamesNumber(names.encoded());
     }
 
-    public void appendBlock(int streamIndex, EncodedBlock block, long arrivalEpochMillis, boolean late) {
+    /** Likewise for the models of a robot's other components. */
+public int getComponentsNumber(ComponentModelIds models) { return streams.getComponentsNumber(models); }
+
+public void appendBlock(int streamIndex, EncodedBlock block, long arrivalEpochMillis, boolean late) {
         if (rowCount++ == 0) {
             baseEpochMillis = arrivalEpochMillis;
         }

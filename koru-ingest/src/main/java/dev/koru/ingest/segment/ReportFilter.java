@@ -11,7 +11,7 @@ public record ReportFilter(
         Optional<Long> modelId,
         Optional<Boolean> late,
         long fromEpochMillis,
-        long toEpochMillis) {
+        long toEpochMillis, String component) {
     public static final ReportFilter ALL = fromQuery(ReportQuery.getDefaultInstance());
 
     public static ReportFilter fromQuery(ReportQuery query) {
@@ -21,18 +21,18 @@ public record ReportFilter(
                 query.hasModelId() ? Optional.of(query.getModelId()) : Optional.empty(),
                 query.hasLate() ? Optional.of(query.getLate()) : Optional.empty(),
                 query.hasFromEpochMillis() ? query.getFromEpochMillis() : Long.MIN_VALUE,
-                query.hasToEpochMillis() ? query.getToEpochMillis() : Long.MAX_VALUE);
+                query.hasToEpochMillis() ? query.getToEpochMillis() : Long.MAX_VALUE, query.getComponent());
     }
 
     /** Drops the conditions in which two copies of one report can differ. */
     ReportFilter withoutArrivalConditions() {
-        return new ReportFilter(robotNames, siteNames, modelId, Optional.empty(), Long.MIN_VALUE, Long.MAX_VALUE);
+        return new ReportFilter(robotNames, siteNames, modelId, Optional.empty(), Long.MIN_VALUE, Long.MAX_VALUE, component);
     }
 
     boolean matchesStream(ReportStream stream) {
         return (robotNames.isEmpty() || robotNames.contains(stream.robotName()))
                 && (siteNames.isEmpty() || siteNames.contains(stream.siteName()))
-                && modelId.orElse(stream.modelId()) == stream.modelId();
+                && (modelId.isEmpty() || modelId.get() == stream.getModelId(component));
     }
 
     boolean matchesRow(long arrivalEpochMillis, boolean isLate) {

@@ -128,7 +128,7 @@ public final class SegmentReader implements Iterator<StoredReport> {
                 .setRobotName(stream.robotName())
                 .setSiteName(stream.siteName())
                 .setBootId(stream.bootId())
-                .setModelId(stream.modelId())
+                .setModelId(stream.getModelId(filter.component()))
                 .setSequence(sequence)
                 .setPosted(sequence == EncodedBlock.POSTED_SEQUENCE)
                 .setArrivalEpochMillis(arrivalMillis)

@@ -1,4 +1,5 @@
 package dev.koru.ingest.segment;
+import dev.koru.ingest.proto.ComponentModelIds;
 
 import com.google.protobuf.ByteString;
 import dev.koru.ingest.encoding.ByteWriter;
@@ -13,7 +14,9 @@ final class StreamTable {
     private final ByteWriter streamKeys = new ByteWriter(0);
     private final ByteWriter streamNameNumbers = new ByteWriter(0);
     private final Map<ByteString, Integer> nameNumbers = new LinkedHashMap<>();
-    private int streamCount;
+    private final ByteWriter streamComponentNumbers = new ByteWriter(0);
+private final Map<ComponentModelIds, Integer> componentNumbers = new LinkedHashMap<>();
+private int streamCount;
     private int nameBytes;
 
     StreamTable(long firstStreamNumber) {
@@ -30,6 +33,9 @@ final class StreamTable {
             table.streamNameNumbers.writeFixedInt(0);
         }
         captured.getMetricNamesList().forEach(table::getNamesNumber);
+table.streamComponentNumbers.writeBytes(captured.getStreamComponentNumbers());
+while (table.streamComponentNumbers.getSize() < Integer.BYTES * table.streamCount) { table.streamComponentNumbers.writeFixedInt(0); }
+captured.getComponentModelsList().forEach(table::getComponentsNumber);
         return table;
     }
 
@@ -55,8 +61,14 @@ final class StreamTable {
         streamKeys.writeFixedInt(robotId);
         streamKeys.writeFixedInt(streams.getSize());
         streamNameNumbers.writeFixedInt(getNamesNumber(stream.metricNames().encoded()));
-        return streamCount++;
-    }
+        streamComponentNumbers.writeFixedInt(getComponentsNumber(stream.otherModels()));
+return streamCount++; }
+
+int getComponentsNumber(ComponentModelIds models) {
+ if (models.getComponentsCount() == 0) { return 0; }
+ nameBytes += componentNumbers.containsKey(models) ? 0 : models.getSerializedSize();
+ return componentNumbers.computeIfAbsent(models, absent -> componentNumbers.size() + 1);
+}
 
     int getNamesNumber(ByteString names) {
         if (names.isEmpty()) {
@@ -72,7 +84,7 @@ final class StreamTable {
                 .setStreamKeys(streamKeys.toByteString())
                 .setStreamNameNumbers(streamNameNumbers.toByteString())
                 .addAllMetricNames(nameNumbers.keySet())
-                .setStreamCount(streamCount)
+                .addAllComponentModels(componentNumbers.keySet()).setStreamComponentNumbers(componentNumbers.isEmpty() ? ByteString.EMPTY : streamComponentNumbers.toByteString()).setStreamCount(streamCount)
                 .setFirstStreamNumber(firstStreamNumber);
     }
 }

@@ -1,4 +1,5 @@
 package dev.koru.ingest.state;
+import dev.koru.ingest.proto.ComponentModelIds;
 
 import dev.koru.ingest.migration.PartitionFeature;
 import dev.koru.ingest.segment.EncodedBlock;
@@ -140,12 +141,13 @@ final class IncidentApplier {
             addToComponent(state.components.getMain(), robot, incident, occurredMillis, modelId);
             state.tally.addEvents(incident.getMetricId(), 1);
         });
-        for (ComponentCounters.Component other : state.components.listOthers()) {
-            robot.getTimeline(other.name())
+        ComponentModelIds.Builder otherModels = ComponentModelIds.newBuilder();
+for (ComponentCounters.Component other : state.components.listOthers()) {
+   robot.getTimeline(other.name())
                     .findChangeBefore(
                             incident.getEpochMillis(),
                             modelId -> getPriority(state, robot.getStatus(other.name()), modelId))
-                    .ifPresent(change -> addToComponent(other, robot, incident, occurredMillis, change.getModelId()));
+                    .ifPresent(change -> {addToComponent(other, robot, incident, occurredMillis, change.getModelId()); otherModels.addComponents(other.name()).addModelIds(change.getModelId());});
         }
         SiteCounter.selectSite(state, slot, state.getSiteName(incident.getSiteId()));
         MetricKey key = new MetricKey(incident.getMetricName(), true);
@@ -160,8 +162,7 @@ final class IncidentApplier {
                                 robot.name,
                                 state.getSiteName(incident.getSiteId()),
                                 incident.getKeyHash(),
-                                knownModelId.orElse(0L),
-                                names)),
+                                knownModelId.orElse(0L), names, otherModels.build())),
                 new EncodedBlock(EncodedBlock.POSTED_SEQUENCE, 1, ageMillis, ReportCodec.encode(List.of(report), names))
                         .withDelay(state.arrivalEpochMillis - state.epochMillis),
                 state.arrivalEpochMillis,

@@ -1,4 +1,6 @@
 package dev.koru.ingest.state;
+import dev.koru.ingest.proto.ComponentModelIds;
+import java.util.Arrays;
 
 import com.google.protobuf.ByteString;
 import dev.koru.ingest.encoding.RangeSet;
@@ -44,7 +46,11 @@ final class ReportApplier {
     private final long batchAgeMillis;
     private final List<MetricNames> metricNames;
     private final int[] namesNumbers;
-    private final EvidenceRecorder recorder;
+    /** Both are by model index. */
+private final ComponentModelIds[] otherModels;
+
+private final int[] componentNumbers;
+private final EvidenceRecorder recorder;
     private final ReadingSummer readings;
 
     /** By model index. */
@@ -58,7 +64,9 @@ final class ReportApplier {
         recorder = new EvidenceRecorder(state, metricNames);
         namesNumbers =
                 metricNames.stream().mapToInt(state.openSegment::getNamesNumber).toArray();
-        readings = new ReadingSummer(state.metricTotals, metricNames, state.epochMillis);
+        otherModels = Arrays.stream(attributions).map(ReportApplier::listOtherModels).toArray(ComponentModelIds[]::new);
+componentNumbers = Arrays.stream(otherModels).mapToInt(state.openSegment::getComponentsNumber).toArray();
+readings = new ReadingSummer(state.metricTotals, metricNames, state.epochMillis);
         criticalFilters = IntStream.range(0, attributions.length)
                 .mapToObj(index -> new CriticalEventFilter(state, batch.getModelIds(index), attributions[index]))
                 .toList();
@@ -69,7 +77,13 @@ final class ReportApplier {
         batchAgeMillis = Integer.toUnsignedLong(envelope.getAgeMillis());
     }
 
-    ApplyResult applyBatch() {
+    private static ComponentModelIds listOtherModels(Attribution attribution) {
+ComponentModelIds.Builder models = ComponentModelIds.newBuilder();
+attribution.getComponentModelsList().forEach(model -> models.addComponents(model.getComponent()).addModelIds(model.getModelId()));
+return models.build();
+}
+
+ApplyResult applyBatch() {
         prefetchRobots();
         ReportCounts before = ReportCounters.toCounts(state.totals, 0);
         Set<Integer> refusedRobotIds = applyRows();
@@ -418,10 +432,12 @@ final class ReportApplier {
         long firstStreamNumber = state.openSegment.getFirstStreamNumber();
         long bootId = columns.getLong(row, ReportColumn.BOOT_ID);
         int siteId = columns.getInt(row, ReportColumn.SITE_ID);
-        long modelId = batch.getModelIds(columns.getInt(row, ReportColumn.MODEL_INDEX));
-        int namesIndex = columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX);
+        int modelIndex = columns.getInt(row, ReportColumn.MODEL_INDEX);
+long modelId = batch.getModelIds(modelIndex);
+  int namesIndex = columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX);
+long tableNumbers = ((long) componentNumbers[modelIndex] << Integer.SIZE) | namesNumbers[namesIndex];
         if (robotRows.get(slot, Field.STREAM_NUMBER) < firstStreamNumber
-                || robotRows.get(slot, Field.STREAM_NAMES_NUMBER) != namesNumbers[namesIndex]
+                || robotRows.get(slot, Field.STREAM_NAMES_NUMBER) != tableNumbers
                 || robotRows.get(slot, Field.STREAM_BOOT_ID) != bootId
                 || robotRows.get(slot, Field.STREAM_SITE_ID) != siteId
                 // Such an id denotes another site in each batch.
@@ -431,8 +447,8 @@ final class ReportApplier {
             RobotState robot = state.robots.getRobot(slot);
             int streamIndex = state.openSegment.addStream(
                     robot.id,
-                    new ReportStream(robot.name, getSiteName(siteId), bootId, modelId, metricNames.get(namesIndex)));
-            robotRows.set(slot, Field.STREAM_NAMES_NUMBER, namesNumbers[namesIndex]);
+                    new ReportStream(robot.name, getSiteName(siteId), bootId, modelId, metricNames.get(namesIndex), otherModels[modelIndex]));
+            robotRows.set(slot, Field.STREAM_NAMES_NUMBER, tableNumbers);
             robotRows.set(slot, Field.STREAM_NUMBER, firstStreamNumber + streamIndex);
             robotRows.set(slot, Field.STREAM_BOOT_ID, bootId);
             robotRows.set(slot, Field.STREAM_SITE_ID, siteId);

@@ -1,4 +1,7 @@
 package dev.koru.ingest.state;
+import dev.koru.ingest.segment.ReportFilter;
+import dev.koru.protocol.wire.StoredReport;
+import dev.koru.protocol.wire.ReportQuery;
 
 import static dev.koru.protocol.BuiltInMetrics.CRASH;
 import static dev.koru.protocol.BuiltInMetrics.TAKEOVER;
@@ -110,7 +113,20 @@ class ComponentCountersTest {
     }
 
     @Test
-    void switchOfOneComponentMakesAReportAmbiguousOnlyForThatOne() {
+void storedReportsNameTheModelOfEachComponent() throws IOException {
+ partition.applyReports(TestFleet.createReportFrame(0, 1, 1));
+ long sequence = 1;
+ for (long modelId : List.of(OLD_ID, NEW_ID, OLD_ID)) {
+  ReportRow.Builder frame = TestFleet.createReportFrame(0, ++sequence, 1);
+  frame.getBlockBuilder().setAttribution(createAttribution(modelId));
+  partition.applyReports(frame);
+  partition.restartFromSnapshot();
+ }
+
+ assertThat(partition.readReports(ReportFilter.fromQuery(ReportQuery.newBuilder().setComponent(GRASPING).build()))).extracting(StoredReport::getModelId).containsExactly(0L, OLD_ID, NEW_ID, OLD_ID);
+}
+
+@Test void switchOfOneComponentMakesAReportAmbiguousOnlyForThatOne() {
         Attribution.Builder attribution = createAttribution(NEW_ID);
         attribution.getComponentModelsBuilder(0).getAttributionBuilder().setAmbiguous(true);
         SummaryRow.Builder frame = TestFleet.createSummaryFrame(0, 1, 1);

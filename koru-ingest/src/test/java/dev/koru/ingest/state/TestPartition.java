@@ -141,11 +141,13 @@ final class TestPartition implements SegmentSink {
         return counts;
     }
 
-    List<StoredReport> readReports() throws IOException {
+    List<StoredReport> readReports() throws IOException { return readReports(ReportFilter.ALL); }
+
+List<StoredReport> readReports(ReportFilter filter) throws IOException {
         applyEntry(PartitionEntry.newBuilder().setSealThresholdBytes(1));
         List<StoredReport> reports = new ArrayList<>();
         for (SegmentRows rows : segments) {
-            new SegmentReader(SegmentEncoder.encodeSegment(rows), ReportFilter.ALL, 0).forEachRemaining(reports::add);
+            new SegmentReader(SegmentEncoder.encodeSegment(rows), filter, 0).forEachRemaining(reports::add);
         }
         return reports;
     }
