@@ -1,4 +1,5 @@
 package dev.koru.http;
+import dev.koru.api.robot.RobotCountsQuery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,7 +36,8 @@ class UnrevertedGaugeTest {
             new HashMap<>(Map.of("r0", Map.of("unreverted_count", 3)));
     private final List<ModelInfo> models = new ArrayList<>();
     private final List<RobotCounts> sites = new ArrayList<>();
-    private boolean partitionDown;
+    private final List<RobotCounts> graspingSites = new ArrayList<>();
+private boolean partitionDown;
     private boolean progressUnavailable;
     private int rolledBackCohortCount = 1;
     private final RolloutMetrics metrics = createMetrics();
@@ -133,7 +135,16 @@ class UnrevertedGaugeTest {
         assertThat(metrics.scrapeMetrics(false)).doesNotContain("koru_recall_unreverted_robots");
     }
 
-    private void addRecalledModelOnFiveRobots() {
+    @Test
+void countsRecalledAndStuckRobotsInEveryComponent() {
+ models.add(new ModelInfo("g", "e", 1, Instant.EPOCH, "admin", true, true, false, List.of(), 1, List.of(), "grasping", null, List.of()));
+ sites.add(new RobotCounts("bonn", null, null, null, 5, 5, 0, 0, 0, List.of()));
+ graspingSites.add(new RobotCounts("bonn", null, null, null, 5, 5, 0, 0, 2, List.of(new ModelCount("g", "e", 4))));
+
+ assertThat(metrics.scrapeMetrics(true)).contains("koru_recall_unreverted_robots 4.0", "koru_site_stuck_robots{site=\"bonn\"} 2.0");
+}
+
+private void addRecalledModelOnFiveRobots() {
         models.add(new ModelInfo("m", "d", 1, Instant.EPOCH, "admin", false, true));
         sites.add(new RobotCounts("bonn", null, null, null, 5, 0, 5, 0, 0, List.of(new ModelCount("m", "d", 5))));
     }
@@ -159,7 +170,7 @@ class UnrevertedGaugeTest {
                                         readProgress((String) arguments[0]), partitionDown || progressUnavailable)
                                 : CompletableFuture.completedFuture(listRollouts())),
                 "robots",
-                createStub(RobotApi.class, (method, arguments) -> queryPartitions(sites, partitionDown)),
+                createStub(RobotApi.class, (method, arguments) -> queryPartitions(((RobotCountsQuery) arguments[0]).component() == null ? sites : graspingSites, partitionDown)),
                 "models",
                 createStub(ModelApi.class, (method, arguments) -> CompletableFuture.completedFuture(models)));
         return new RolloutMetrics(

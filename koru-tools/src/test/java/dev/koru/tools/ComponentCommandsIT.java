@@ -48,7 +48,16 @@ class ComponentCommandsIT {
     }
 
     @Test
-    void recallsEveryModelThatHasAFile() throws IOException {
+void aSpecCanAssertItsComponent() throws IOException {
+ registerModel("s1", "--component speech");
+ Files.writeString(cluster.resolvePath("unknown.yaml"), "{name: talk, model: s1, component: speach}");
+ Files.writeString(cluster.resolvePath("other.yaml"), "{name: talk, model: s1, component: main}");
+
+ assertThat(cluster.runCommand("rollout start ./unknown.yaml", ExitCodes.NOT_FOUND).errors()).contains("component 'speach' does not exist");
+ assertThat(cluster.runCommand("rollout plan ./other.yaml", ExitCodes.INVALID_INPUT).errors()).contains("belongs to component 'speech'");
+}
+
+@Test void recallsEveryModelThatHasAFile() throws IOException {
         for (String release : List.of("inline", "listed", "other")) {
             Path directory = Files.createDirectory(cluster.resolvePath(release));
             Files.writeString(directory.resolve("map.bin"), release.equals("other") ? "good map" : "bad map");

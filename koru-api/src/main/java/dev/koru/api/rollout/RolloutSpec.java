@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param criticalEvents events of which a number on the new model rolls the rollout back
  * @param takeOver whether the targets may be taken from active rollouts
  * @param localGuards rules by which a robot leaves the model by itself, beside the policy's; if absent, two failures of the model or two critical events of one metric in 600 s
+ * @param component if present, the rollout is refused unless its model belongs to this component
  */
 public record RolloutSpec(
         String name,
@@ -50,7 +51,7 @@ public record RolloutSpec(
         boolean takeOver,
 
         @JsonSetter(nulls = Nulls.SET, contentNulls = Nulls.FAIL) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-        List<GuardSpec> localGuards) {
+        List<GuardSpec> localGuards, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String component) {
 
     public static final int MAX_STAGE_COUNT = 16;
     private static final long DEFAULT_WATCH_SECONDS = Duration.ofDays(7).toSeconds();
@@ -90,7 +91,12 @@ public record RolloutSpec(
         GuardSpec.checkCount(requireNonNullElse(localGuards, List.of()));
     }
 
-    /** Creates a specification with the default warm-up, probes, watch and switch limit. */
+    /** Creates a specification that accepts a model of any component. */
+public RolloutSpec(String name, String model, Selector selector, List<StageSpec> stages, List<String> metrics, @Nullable Long seed, boolean shadow, boolean allowUnwatched, List<FreezeWindow> freezeWindows, long warmUpSeconds, Boolean probes, Long watchSeconds, Integer maxSwitches, List<CriticalEvent> criticalEvents, boolean takeOver, @Nullable List<GuardSpec> localGuards) {
+this(name, model, selector, stages, metrics, seed, shadow, allowUnwatched, freezeWindows, warmUpSeconds, probes, watchSeconds, maxSwitches, criticalEvents, takeOver, localGuards, null);
+}
+
+/** Creates a specification with the default warm-up, probes, watch and switch limit. */
     public RolloutSpec(
             String name,
             String model,
@@ -116,8 +122,7 @@ public record RolloutSpec(
                 DEFAULT_WATCH_SECONDS,
                 DEFAULT_MAX_SWITCHES,
                 List.of(),
-                false,
-                null);
+                false, null, null);
     }
 
     /** Creates a specification for the whole fleet with all metrics. */
@@ -149,8 +154,7 @@ public record RolloutSpec(
                 watchSeconds,
                 maxSwitches,
                 criticalEvents,
-                takeOver,
-                guards);
+                takeOver, guards, component);
     }
 
     private static void validateStages(List<StageSpec> stages) {

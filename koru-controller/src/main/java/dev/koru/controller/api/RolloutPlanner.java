@@ -1,4 +1,5 @@
 package dev.koru.controller.api;
+import dev.koru.controller.state.ComponentStates;
 import java.util.Optional;
 
 import dev.koru.api.ApiException;
@@ -36,7 +37,8 @@ final class RolloutPlanner {
         this.spec = spec;
         table = state.getInventory().getTable();
         model = Models.getUsableModel(state, spec.model());
-        Validation.require(table.getCohortsCount() > 0, "the inventory is empty; run 'koru fleet import' first");
+        if (spec.component() != null) { ComponentStates.checkModel(state, model, spec.component()); }
+Validation.require(table.getCohortsCount() > 0, "the inventory is empty; run 'koru fleet import' first");
 
         StageSpec lastStage = spec.stages().get(spec.stages().size() - 1);
         Validation.require(
