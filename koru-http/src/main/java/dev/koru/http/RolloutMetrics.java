@@ -1,8 +1,7 @@
 package dev.koru.http;
-import java.util.stream.Stream;
-import dev.koru.api.fleet.ComponentQuery;
 
 import dev.koru.api.ControllerApi;
+import dev.koru.api.fleet.ComponentQuery;
 import dev.koru.api.model.ModelInfo;
 import dev.koru.api.robot.RobotCounts;
 import dev.koru.api.robot.RobotCountsQuery;
@@ -25,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -85,7 +85,7 @@ final class RolloutMetrics {
         rows.values().forEach(List::clear);
         CompletableFuture<List<RobotCounts>> sites = controller.robots().countRobots(new RobotCountsQuery(null));
         CompletableFuture<List<ModelInfo>> models = controller.models().listModels();
-CompletableFuture<List<RobotCounts>> otherCounts = models.thenCompose(this::countOtherComponents);
+        CompletableFuture<List<RobotCounts>> otherCounts = models.thenCompose(this::countOtherComponents);
         Optional<List<RolloutStatus>> rollouts = readValue(controller.rollouts().listRollouts());
         rollouts.ifPresent(statuses -> {
             Set<String> unreadDigests = addRollouts(statuses, showsNames ? RolloutStatus::name : RolloutStatus::id);
@@ -102,9 +102,12 @@ CompletableFuture<List<RobotCounts>> otherCounts = models.thenCompose(this::coun
                     .ifPresent(count -> addValue("koru.recall.unreverted.robots", Tags.empty(), count));
         });
         List<RobotCounts> counts = readValue(sites).orElse(List.of());
-Map<String, Integer> otherStuckCounts = readValue(otherCounts).orElse(List.of()).stream().collect(Collectors.toMap(RobotCounts::site, RobotCounts::stuckCount, Math::max));
+        Map<String, Integer> otherStuckCounts = readValue(otherCounts).orElse(List.of()).stream()
+                .collect(Collectors.toMap(RobotCounts::site, RobotCounts::stuckCount, Math::max));
         for (int index = 0; index < counts.size(); index++) {
-            addSite(counts.get(index), otherStuckCounts.getOrDefault(counts.get(index).site(), 0),
+            addSite(
+                    counts.get(index),
+                    otherStuckCounts.getOrDefault(counts.get(index).site(), 0),
                     Tags.of("site", showsNames ? counts.get(index).site() : "#" + (index + 1)));
         }
         rows.forEach((name, values) -> gauges.computeIfAbsent(
@@ -114,15 +117,23 @@ Map<String, Integer> otherStuckCounts = readValue(otherCounts).orElse(List.of())
     }
 
     /** Returns the sites once for each component of {@code models} other than "main". */
-private CompletableFuture<List<RobotCounts>> countOtherComponents(List<ModelInfo> models) {
- return models.stream().filter(model -> !model.deleted() || model.recalled()).map(ModelInfo::component).filter(component -> !component.equals(ComponentQuery.MAIN_NAME)).distinct()
-  .map(component -> controller.robots().countRobots(new RobotCountsQuery(null, component)))
-  .reduce(CompletableFuture.completedFuture(List.of()), (first, second) -> first.thenCombine(second, RolloutMetrics::concatenate));
-}
+    private CompletableFuture<List<RobotCounts>> countOtherComponents(List<ModelInfo> models) {
+        return models.stream()
+                .filter(model -> !model.deleted() || model.recalled())
+                .map(ModelInfo::component)
+                .filter(component -> !component.equals(ComponentQuery.MAIN_NAME))
+                .distinct()
+                .map(component -> controller.robots().countRobots(new RobotCountsQuery(null, component)))
+                .reduce(
+                        CompletableFuture.completedFuture(List.of()),
+                        (first, second) -> first.thenCombine(second, RolloutMetrics::concatenate));
+    }
 
-private static List<RobotCounts> concatenate(List<RobotCounts> first, List<RobotCounts> second) { return Stream.concat(first.stream(), second.stream()).toList(); }
+    private static List<RobotCounts> concatenate(List<RobotCounts> first, List<RobotCounts> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
+    }
 
-/** Returns the digests of the rollouts whose progress could not be read. */
+    /** Returns the digests of the rollouts whose progress could not be read. */
     private Set<String> addRollouts(List<RolloutStatus> rollouts, Function<RolloutStatus, String> labeler) {
         Map<RolloutStatus, CompletableFuture<RolloutProgress>> progressReads = new HashMap<>();
         dormantRollbacks
@@ -222,7 +233,7 @@ private static List<RobotCounts> concatenate(List<RobotCounts> first, List<Robot
     }
 
     /** A robot can be stuck in several components, so the gauge is that of the worst. */
-private void addSite(RobotCounts site, int otherStuckCount, Tags tags) {
+    private void addSite(RobotCounts site, int otherStuckCount, Tags tags) {
         addValue("koru.site.connected.robots", tags, site.connectedCount());
         addValue("koru.site.offline.robots", tags, site.offlineCount());
         addValue("koru.site.stuck.robots", tags, Math.max(site.stuckCount(), otherStuckCount));

@@ -1,5 +1,4 @@
 package dev.koru.http;
-import dev.koru.api.robot.RobotCountsQuery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import dev.koru.api.model.ModelInfo;
 import dev.koru.api.robot.RobotApi;
 import dev.koru.api.robot.RobotCounts;
 import dev.koru.api.robot.RobotCounts.ModelCount;
+import dev.koru.api.robot.RobotCountsQuery;
 import dev.koru.api.rollout.RolloutApi;
 import dev.koru.api.rollout.RolloutProgress;
 import dev.koru.api.rollout.RolloutStatus;
@@ -37,7 +37,7 @@ class UnrevertedGaugeTest {
     private final List<ModelInfo> models = new ArrayList<>();
     private final List<RobotCounts> sites = new ArrayList<>();
     private final List<RobotCounts> graspingSites = new ArrayList<>();
-private boolean partitionDown;
+    private boolean partitionDown;
     private boolean progressUnavailable;
     private int rolledBackCohortCount = 1;
     private final RolloutMetrics metrics = createMetrics();
@@ -136,15 +136,31 @@ private boolean partitionDown;
     }
 
     @Test
-void countsRecalledAndStuckRobotsInEveryComponent() {
- models.add(new ModelInfo("g", "e", 1, Instant.EPOCH, "admin", true, true, false, List.of(), 1, List.of(), "grasping", null, List.of()));
- sites.add(new RobotCounts("bonn", null, null, null, 5, 5, 0, 0, 0, List.of()));
- graspingSites.add(new RobotCounts("bonn", null, null, null, 5, 5, 0, 0, 2, List.of(new ModelCount("g", "e", 4))));
+    void countsRecalledAndStuckRobotsInEveryComponent() {
+        models.add(new ModelInfo(
+                "g",
+                "e",
+                1,
+                Instant.EPOCH,
+                "admin",
+                true,
+                true,
+                false,
+                List.of(),
+                1,
+                List.of(),
+                "grasping",
+                null,
+                List.of()));
+        sites.add(new RobotCounts("bonn", null, null, null, 5, 5, 0, 0, 0, List.of()));
+        graspingSites.add(
+                new RobotCounts("bonn", null, null, null, 5, 5, 0, 0, 2, List.of(new ModelCount("g", "e", 4))));
 
- assertThat(metrics.scrapeMetrics(true)).contains("koru_recall_unreverted_robots 4.0", "koru_site_stuck_robots{site=\"bonn\"} 2.0");
-}
+        assertThat(metrics.scrapeMetrics(true))
+                .contains("koru_recall_unreverted_robots 4.0", "koru_site_stuck_robots{site=\"bonn\"} 2.0");
+    }
 
-private void addRecalledModelOnFiveRobots() {
+    private void addRecalledModelOnFiveRobots() {
         models.add(new ModelInfo("m", "d", 1, Instant.EPOCH, "admin", false, true));
         sites.add(new RobotCounts("bonn", null, null, null, 5, 0, 5, 0, 0, List.of(new ModelCount("m", "d", 5))));
     }
@@ -170,7 +186,11 @@ private void addRecalledModelOnFiveRobots() {
                                         readProgress((String) arguments[0]), partitionDown || progressUnavailable)
                                 : CompletableFuture.completedFuture(listRollouts())),
                 "robots",
-                createStub(RobotApi.class, (method, arguments) -> queryPartitions(((RobotCountsQuery) arguments[0]).component() == null ? sites : graspingSites, partitionDown)),
+                createStub(
+                        RobotApi.class,
+                        (method, arguments) -> queryPartitions(
+                                ((RobotCountsQuery) arguments[0]).component() == null ? sites : graspingSites,
+                                partitionDown)),
                 "models",
                 createStub(ModelApi.class, (method, arguments) -> CompletableFuture.completedFuture(models)));
         return new RolloutMetrics(

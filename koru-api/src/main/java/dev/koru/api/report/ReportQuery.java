@@ -21,7 +21,8 @@ public record ReportQuery(
         @Nullable Instant to,
         boolean lateOnly,
         @Nullable String cursor,
-        int limit, @Nullable String component) {
+        int limit,
+        @Nullable String component) {
     public static final int DEFAULT_LIMIT = 1000;
 
     public ReportQuery {
@@ -32,9 +33,18 @@ public record ReportQuery(
     }
 
     /** Names the models of the component "main". */
-public ReportQuery(@Nullable String site, @Nullable String robotId, @Nullable Instant from, @Nullable Instant to, boolean lateOnly, @Nullable String cursor, int limit) { this(site, robotId, from, to, lateOnly, cursor, limit, null); }
+    public ReportQuery(
+            @Nullable String site,
+            @Nullable String robotId,
+            @Nullable Instant from,
+            @Nullable Instant to,
+            boolean lateOnly,
+            @Nullable String cursor,
+            int limit) {
+        this(site, robotId, from, to, lateOnly, cursor, limit, null);
+    }
 
-public ReportQuery withCursor(String nextCursor) {
+    public ReportQuery withCursor(String nextCursor) {
         return new ReportQuery(site, robotId, from, to, lateOnly, nextCursor, limit, component);
     }
 }

@@ -51,7 +51,9 @@ public record RolloutSpec(
         boolean takeOver,
 
         @JsonSetter(nulls = Nulls.SET, contentNulls = Nulls.FAIL) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-        List<GuardSpec> localGuards, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String component) {
+        List<GuardSpec> localGuards,
+
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String component) {
 
     public static final int MAX_STAGE_COUNT = 16;
     private static final long DEFAULT_WATCH_SECONDS = Duration.ofDays(7).toSeconds();
@@ -92,11 +94,44 @@ public record RolloutSpec(
     }
 
     /** Creates a specification that accepts a model of any component. */
-public RolloutSpec(String name, String model, Selector selector, List<StageSpec> stages, List<String> metrics, @Nullable Long seed, boolean shadow, boolean allowUnwatched, List<FreezeWindow> freezeWindows, long warmUpSeconds, Boolean probes, Long watchSeconds, Integer maxSwitches, List<CriticalEvent> criticalEvents, boolean takeOver, @Nullable List<GuardSpec> localGuards) {
-this(name, model, selector, stages, metrics, seed, shadow, allowUnwatched, freezeWindows, warmUpSeconds, probes, watchSeconds, maxSwitches, criticalEvents, takeOver, localGuards, null);
-}
+    public RolloutSpec(
+            String name,
+            String model,
+            Selector selector,
+            List<StageSpec> stages,
+            List<String> metrics,
+            @Nullable Long seed,
+            boolean shadow,
+            boolean allowUnwatched,
+            List<FreezeWindow> freezeWindows,
+            long warmUpSeconds,
+            Boolean probes,
+            Long watchSeconds,
+            Integer maxSwitches,
+            List<CriticalEvent> criticalEvents,
+            boolean takeOver,
+            @Nullable List<GuardSpec> localGuards) {
+        this(
+                name,
+                model,
+                selector,
+                stages,
+                metrics,
+                seed,
+                shadow,
+                allowUnwatched,
+                freezeWindows,
+                warmUpSeconds,
+                probes,
+                watchSeconds,
+                maxSwitches,
+                criticalEvents,
+                takeOver,
+                localGuards,
+                null);
+    }
 
-/** Creates a specification with the default warm-up, probes, watch and switch limit. */
+    /** Creates a specification with the default warm-up, probes, watch and switch limit. */
     public RolloutSpec(
             String name,
             String model,
@@ -122,7 +157,9 @@ this(name, model, selector, stages, metrics, seed, shadow, allowUnwatched, freez
                 DEFAULT_WATCH_SECONDS,
                 DEFAULT_MAX_SWITCHES,
                 List.of(),
-                false, null, null);
+                false,
+                null,
+                null);
     }
 
     /** Creates a specification for the whole fleet with all metrics. */
@@ -154,7 +191,9 @@ this(name, model, selector, stages, metrics, seed, shadow, allowUnwatched, freez
                 watchSeconds,
                 maxSwitches,
                 criticalEvents,
-                takeOver, guards, component);
+                takeOver,
+                guards,
+                component);
     }
 
     private static void validateStages(List<StageSpec> stages) {

@@ -1,6 +1,4 @@
 package dev.koru.cli.report;
-import picocli.CommandLine.Mixin;
-import dev.koru.cli.common.ComponentOption;
 
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.Endpoint;
@@ -9,6 +7,7 @@ import dev.koru.api.report.HourlySum;
 import dev.koru.api.report.ReportPage;
 import dev.koru.api.report.ReportQuery;
 import dev.koru.api.report.StoredReport;
+import dev.koru.cli.common.ComponentOption;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
@@ -19,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that select stored reports. */
@@ -46,9 +46,9 @@ final class ReportFilter {
     boolean lateOnly;
 
     @Mixin
-ComponentOption component;
+    ComponentOption component;
 
-ReportQuery createQuery(int pageSize) {
+    ReportQuery createQuery(int pageSize) {
         return new ReportQuery(site, robotId, from, to, lateOnly, null, pageSize, component.getName());
     }
 

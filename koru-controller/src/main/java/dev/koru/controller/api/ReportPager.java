@@ -1,6 +1,4 @@
 package dev.koru.controller.api;
-import dev.koru.controller.state.ComponentStates;
-import dev.koru.protocol.Components;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -16,6 +14,8 @@ import dev.koru.cluster.SitePartitions;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.ComponentStates;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.StoredReportPage;
@@ -63,7 +63,8 @@ public record ReportPager(PartitionCaller partitions, Executor worker) {
 
     /** Completes on the worker. */
     private CompletableFuture<Page> fetchPage(ControllerState state, ReportQuery query, boolean summed) {
-        List<Integer> partitionIds = selectPartitions(ComponentStates.selectByName(state, query.component()), query.site());
+        List<Integer> partitionIds =
+                selectPartitions(ComponentStates.selectByName(state, query.component()), query.site());
         Matcher cursor = CURSOR.matcher(
                 Objects.requireNonNullElse(query.cursor(), formatCursor(partitionIds.get(0), ByteString.EMPTY)));
         Validation.require(
@@ -141,7 +142,9 @@ public record ReportPager(PartitionCaller partitions, Executor worker) {
     }
 
     public static dev.koru.protocol.wire.ReportQuery.Builder convertQuery(ReportQuery query) {
-        var converted = dev.koru.protocol.wire.ReportQuery.newBuilder().setLimit(query.limit()).setComponent(Components.toWireName(Objects.requireNonNullElse(query.component(), Components.MAIN)));
+        var converted = dev.koru.protocol.wire.ReportQuery.newBuilder()
+                .setLimit(query.limit())
+                .setComponent(Components.toWireName(Objects.requireNonNullElse(query.component(), Components.MAIN)));
         Optional.ofNullable(query.site()).ifPresent(converted::addSiteNames);
         Optional.ofNullable(query.robotId()).ifPresent(converted::addRobotNames);
         try {

@@ -1,6 +1,4 @@
 package dev.koru.controller.api;
-import dev.koru.controller.state.ComponentStates;
-import java.util.Optional;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
@@ -11,6 +9,7 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StoredSpec;
 import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.Lineages;
 import dev.koru.controller.state.LocalGuards;
 import dev.koru.controller.state.Models;
@@ -22,6 +21,7 @@ import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.ModelManifest;
 import java.util.BitSet;
+import java.util.Optional;
 
 /** Turns a specification into a rollout record. It can take seconds, so it runs on the bulk worker. */
 final class RolloutPlanner {
@@ -37,8 +37,10 @@ final class RolloutPlanner {
         this.spec = spec;
         table = state.getInventory().getTable();
         model = Models.getUsableModel(state, spec.model());
-        if (spec.component() != null) { ComponentStates.checkModel(state, model, spec.component()); }
-Validation.require(table.getCohortsCount() > 0, "the inventory is empty; run 'koru fleet import' first");
+        if (spec.component() != null) {
+            ComponentStates.checkModel(state, model, spec.component());
+        }
+        Validation.require(table.getCohortsCount() > 0, "the inventory is empty; run 'koru fleet import' first");
 
         StageSpec lastStage = spec.stages().get(spec.stages().size() - 1);
         Validation.require(
@@ -66,16 +68,20 @@ Validation.require(table.getCohortsCount() > 0, "the inventory is empty; run 'ko
     }
 
     /** Removes {@code unsupported} from the targets, and returns a note if that changes them. */
-Optional<String> omitUnsupportedCohorts(BitSet unsupported) {
- BitSet omitted = Cohorts.intersect(targets, unsupported);
- targets.andNot(omitted);
- if (targets.isEmpty()) {
-  throw ApiException.conflict("the agents of all target cohorts predate components; upgrade them first");
- }
- return omitted.isEmpty() ? Optional.empty() : Optional.of(Cohorts.describeSet(state.getInventory(), omitted) + ", are left out, because their agents predate components. Roll the model out again after their upgrade.");
-}
+    Optional<String> omitUnsupportedCohorts(BitSet unsupported) {
+        BitSet omitted = Cohorts.intersect(targets, unsupported);
+        targets.andNot(omitted);
+        if (targets.isEmpty()) {
+            throw ApiException.conflict("the agents of all target cohorts predate components; upgrade them first");
+        }
+        return omitted.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        Cohorts.describeSet(state.getInventory(), omitted)
+                                + ", are left out, because their agents predate components. Roll the model out again after their upgrade.");
+    }
 
-BitSet getTargets() {
+    BitSet getTargets() {
         return targets;
     }
 

@@ -1,5 +1,4 @@
 package dev.koru.controller.api;
-import java.util.BitSet;
 
 import dev.koru.api.PageQuery;
 import dev.koru.api.rollout.Decision;
@@ -18,6 +17,7 @@ import dev.koru.controller.service.LocalObservation;
 import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredDocuments;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -87,9 +87,11 @@ final class RolloutQueries {
     }
 
     /** Returns the cohorts whose agents could not run a model of {@code component}. */
-CompletableFuture<BitSet> findUnsupportedCohorts(String component) { return requests.callOnReplica(() -> tracker.findUnsupportedCohorts(component)); }
+    CompletableFuture<BitSet> findUnsupportedCohorts(String component) {
+        return requests.callOnReplica(() -> tracker.findUnsupportedCohorts(component));
+    }
 
-CompletableFuture<Explanation> explainRollout(String rollout) {
+    CompletableFuture<Explanation> explainRollout(String rollout) {
         return readRollouts(matchRollout(rollout), true).thenApply(describer -> describer.explainRollout(rollout));
     }
 

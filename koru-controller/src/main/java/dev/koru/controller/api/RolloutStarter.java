@@ -1,5 +1,4 @@
 package dev.koru.controller.api;
-import java.util.BitSet;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.MutationContext;
@@ -34,6 +33,7 @@ import dev.koru.protocol.Releases;
 import dev.koru.protocol.Requirements;
 import dev.koru.protocol.wire.ModelManifest;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -177,14 +177,18 @@ final class RolloutStarter {
     private CompletableFuture<StartRollout.Builder> createRollout(
             ControllerState clusterState, RolloutSpec spec, boolean retry, boolean reproducible) {
         ControllerState state = ComponentStates.selectByModel(clusterState, spec.model());
-return queries.findUnsupportedCohorts(state.getSelectedComponent()).thenComposeAsync(unsupported -> createRollout(state, spec, retry, reproducible, unsupported), requests.getBulkWorker());
-}
+        return queries.findUnsupportedCohorts(state.getSelectedComponent())
+                .thenComposeAsync(
+                        unsupported -> createRollout(state, spec, retry, reproducible, unsupported),
+                        requests.getBulkWorker());
+    }
 
-private CompletableFuture<StartRollout.Builder> createRollout(ControllerState state, RolloutSpec spec, boolean retry, boolean reproducible, BitSet unsupportedCohortIds) {
+    private CompletableFuture<StartRollout.Builder> createRollout(
+            ControllerState state, RolloutSpec spec, boolean retry, boolean reproducible, BitSet unsupportedCohortIds) {
         FreezeWindows.checkWindows(spec);
         RolloutPlanner planner = new RolloutPlanner(state, spec, retry);
         Optional<String> omission = planner.omitUnsupportedCohorts(unsupportedCohortIds);
-heapLimit.checkStart(state, planner.getTargets().cardinality());
+        heapLimit.checkStart(state, planner.getTargets().cardinality());
         long seed = spec.seed() == null ? requests.generateNumber(MAX_GENERATED_SEED) : spec.seed();
         Executor worker = requests.getBulkWorker();
         return GatePlans.fetchHistory(partitions, state, planner.getTargets(), worker)
@@ -201,7 +205,12 @@ heapLimit.checkStart(state, planner.getTargets().cardinality());
                                                     .getManifest()
                                                     .getDigest()));
                             return requests.startOnReplica(() -> gateRunner.prepareStart(rollout))
-                                    .thenApplyAsync(start -> addDescription(start, plan, omission.stream().toList()), worker);
+                                    .thenApplyAsync(
+                                            start -> addDescription(
+                                                    start,
+                                                    plan,
+                                                    omission.stream().toList()),
+                                            worker);
                         },
                         worker);
     }
@@ -210,6 +219,7 @@ heapLimit.checkStart(state, planner.getTargets().cardinality());
         RolloutPlan description = PlanDescriber.describePlan(
                 start.getRollout(), plan, start.getFirstStep().getAdvance().getAddedCohortIdsList());
         return start.setRollout(start.getRollout().toBuilder()
-                .setPlan(StoredDocuments.writeDocument(description, StoredPlan.newBuilder().addAllNotes(notes))));
+                .setPlan(StoredDocuments.writeDocument(
+                        description, StoredPlan.newBuilder().addAllNotes(notes))));
     }
 }

@@ -1,11 +1,11 @@
 package dev.koru.controller.gate;
-import java.util.BitSet;
 
 import dev.koru.gate.state.Conditions;
 import dev.koru.protocol.Components;
 import dev.koru.protocol.wire.ObservedModels;
 import dev.koru.protocol.wire.PartitionUpdate;
 import dev.koru.runtime.EventLoop;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,18 +60,20 @@ public final class PartitionTracker {
     }
 
     /** Returns the cohorts in which every robot that has connected has an agent that predates components. */
-public BitSet findUnsupportedCohorts(String component) {
- BitSet cohortIds = new BitSet();
- for (ObservedModels observed : observedModels.values()) {
-  if (observed.containsComponentModels(component)) {
-   observed.getCountsList().forEach(count -> cohortIds.set(count.getCohortId()));
-   observed.getComponentModelsOrThrow(component).getCountsList().forEach(count -> cohortIds.clear(count.getCohortId()));
-  }
- }
- return cohortIds;
-}
+    public BitSet findUnsupportedCohorts(String component) {
+        BitSet cohortIds = new BitSet();
+        for (ObservedModels observed : observedModels.values()) {
+            if (observed.containsComponentModels(component)) {
+                observed.getCountsList().forEach(count -> cohortIds.set(count.getCohortId()));
+                observed.getComponentModelsOrThrow(component)
+                        .getCountsList()
+                        .forEach(count -> cohortIds.clear(count.getCohortId()));
+            }
+        }
+        return cohortIds;
+    }
 
-/** Returns whether {@link #listObservedModels} has recent data of every partition. */
+    /** Returns whether {@link #listObservedModels} has recent data of every partition. */
     public boolean hasCurrentObservations(int partitionCount) {
         return countSilentPartitions(partitionCount) == 0;
     }

@@ -101,20 +101,27 @@ public final class ComponentStates {
     }
 
     /** Throws {@link ApiException} unless {@code model} belongs to the component that a user has named. */
-public static void checkModel(ControllerState state, ModelManifest model, String displayName) {
- checkSupport(state);
- Validation.require(selectByName(state, displayName).getSelectedComponent().equals(model.getComponent()), "model '%s' belongs to component '%s', not to '%s'".formatted(model.getName(), Components.toDisplayName(model.getComponent()), displayName));
-}
+    public static void checkModel(ControllerState state, ModelManifest model, String displayName) {
+        checkSupport(state);
+        Validation.require(
+                selectByName(state, displayName).getSelectedComponent().equals(model.getComponent()),
+                "model '%s' belongs to component '%s', not to '%s'"
+                        .formatted(model.getName(), Components.toDisplayName(model.getComponent()), displayName));
+    }
 
-private static void checkSupport(ControllerStateOrBuilder state) {
-if (!FeatureLevels.supportsComponents(state.getSettings())) {
-throw ApiException.conflict("components, versions and requirements need feature level 7; upgrade every node first"); }
-}
+    private static void checkSupport(ControllerStateOrBuilder state) {
+        if (!FeatureLevels.supportsComponents(state.getSettings())) {
+            throw ApiException.conflict(
+                    "components, versions and requirements need feature level 7; upgrade every node first");
+        }
+    }
 
-/** Throws {@link ApiException} unless the cluster can have the component and the declaration of {@code manifest}. */
+    /** Throws {@link ApiException} unless the cluster can have the component and the declaration of {@code manifest}. */
     static void checkRegistration(ControllerStateOrBuilder state, ModelManifest manifest) {
         String component = manifest.getComponent();
-        if (!component.equals(Components.MAIN) || Requirements.hasDeclaration(manifest)) { checkSupport(state); }
+        if (!component.equals(Components.MAIN) || Requirements.hasDeclaration(manifest)) {
+            checkSupport(state);
+        }
         if (component.equals(Components.MAIN)) {
             return;
         }

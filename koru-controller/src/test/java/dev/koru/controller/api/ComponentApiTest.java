@@ -1,7 +1,4 @@
 package dev.koru.controller.api;
-import dev.koru.protocol.wire.ObservedModels;
-import dev.koru.api.model.ModelRegistration;
-import java.util.stream.IntStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.koru.api.fleet.Cohort;
 import dev.koru.api.fleet.ComponentQuery;
 import dev.koru.api.model.ComponentInfo;
+import dev.koru.api.model.ModelRegistration;
 import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutApi;
 import dev.koru.api.rollout.RolloutSpec;
@@ -17,7 +15,9 @@ import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.DesiredState;
+import dev.koru.protocol.wire.ObservedModels;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -68,27 +68,46 @@ class ComponentApiTest {
     }
 
     @Test
-void leavesOutTheCohortsWhoseAgentsAllPredateComponents() {
- ObservedModels.Builder all = ObservedModels.newBuilder();
- IntStream.range(0, 40).forEach(cohortId -> all.addCountsBuilder().setCohortId(cohortId).setConnectedRobotCount(10));
- ObservedModels upgraded = ObservedModels.newBuilder().addAllCounts(all.getCountsList().subList(0, 37)).build();
- cluster.getEdge().setObservedModels(all.putComponentModels("grasping", upgraded).build());
- cluster.runSeconds(2);
+    void leavesOutTheCohortsWhoseAgentsAllPredateComponents() {
+        ObservedModels.Builder all = ObservedModels.newBuilder();
+        IntStream.range(0, 40)
+                .forEach(
+                        cohortId -> all.addCountsBuilder().setCohortId(cohortId).setConnectedRobotCount(10));
+        ObservedModels upgraded = ObservedModels.newBuilder()
+                .addAllCounts(all.getCountsList().subList(0, 37))
+                .build();
+        cluster.getEdge()
+                .setObservedModels(all.putComponentModels("grasping", upgraded).build());
+        cluster.runSeconds(2);
 
- assertThat(startRollout("grip", "g2").targetCohortCount()).isEqualTo(37);
- assertThat(cluster.call(api -> api.rollouts().getPlan("grip")).notes()).anyMatch(note -> note.startsWith("30 robots") && note.contains("predate components"));
- assertThat(cluster.startRelease().targetCohortCount()).isEqualTo(40);
-}
+        assertThat(startRollout("grip", "g2").targetCohortCount()).isEqualTo(37);
+        assertThat(cluster.call(api -> api.rollouts().getPlan("grip")).notes())
+                .anyMatch(note -> note.startsWith("30 robots") && note.contains("predate components"));
+        assertThat(cluster.startRelease().targetCohortCount()).isEqualTo(40);
+    }
 
-@Test
-void theSignatureMustCoverTheRequirements() {
- ModelRegistration plain = ControllerCluster.createRegistration("n1", false, ControllerCluster.AUTHORITY.operator());
- ModelRegistration declared = new ModelRegistration("n1", plain.digest(), plain.sizeBytes(), plain.signature(), false, false, 0, "navigation", null, "grasping>=1");
+    @Test
+    void theSignatureMustCoverTheRequirements() {
+        ModelRegistration plain =
+                ControllerCluster.createRegistration("n1", false, ControllerCluster.AUTHORITY.operator());
+        ModelRegistration declared = new ModelRegistration(
+                "n1",
+                plain.digest(),
+                plain.sizeBytes(),
+                plain.signature(),
+                false,
+                false,
+                0,
+                "navigation",
+                null,
+                "grasping>=1");
 
- assertThatThrownBy(() -> cluster.uploadModel(declared, ControllerCluster.createContent("n1"))).hasMessageContaining("signature");
-}
+        assertThatThrownBy(() -> cluster.uploadModel(declared, ControllerCluster.createContent("n1")))
+                .hasMessageContaining("signature");
+    }
 
-@Test void namesTheCauseOfABadComponent() {
+    @Test
+    void namesTheCauseOfABadComponent() {
         assertThatThrownBy(() -> registerModel("n1", "Navigation", false))
                 .hasMessageContaining("component must have 1 to 32 lowercase");
         assertThatThrownBy(() -> registerModel("g2", "navigation", false))

@@ -59,7 +59,7 @@ final class UploadHandlers {
 
     /** Holds one chunk in memory at a time, whatever the size of the model. */
     CompletableFuture<ModelInfo> registerModel(ApiCall<ModelRegistration> call) throws IOException {
-        checkComponent(call.request());
+
         ModelUpload upload = ControllerCalls.awaitResult(
                 controller.models().openUpload(call.request()), ControllerCalls.SLOW_TIMEOUT);
         try {
@@ -72,7 +72,7 @@ final class UploadHandlers {
     }
 
     CompletableFuture<List<FileRange>> beginUpload(ApiCall<ModelRegistration> call) throws IOException {
-        checkComponent(call.request());
+
         int listingBytes = call.request().listingBytes();
         byte[] listing = call.body().readNBytes(listingBytes + 1);
         Validation.require(listing.length == listingBytes, "the body must have listing_bytes (" + listingBytes + ")");
@@ -138,10 +138,5 @@ final class UploadHandlers {
             offset += chunk.length;
         }
         Validation.require(body.read() < 0, "the body is longer than size_bytes (" + sizeBytes + ")");
-    }
-
-    /** The partitions do not count per component yet, so no gate could judge such a model. */
-    private static void checkComponent(ModelRegistration registration) {
-        Validation.require(registration.component() == null, "this release supports only the component main");
     }
 }

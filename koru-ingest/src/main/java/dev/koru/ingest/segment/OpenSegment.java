@@ -1,7 +1,7 @@
 package dev.koru.ingest.segment;
-import dev.koru.ingest.proto.ComponentModelIds;
 
 import dev.koru.ingest.encoding.ByteWriter;
+import dev.koru.ingest.proto.ComponentModelIds;
 import dev.koru.ingest.proto.SegmentRows;
 import dev.koru.protocol.report.MetricNames;
 
@@ -67,9 +67,11 @@ public final class OpenSegment {
     }
 
     /** Likewise for the models of a robot's other components. */
-public int getComponentsNumber(ComponentModelIds models) { return streams.getComponentsNumber(models); }
+    public int getComponentsNumber(ComponentModelIds models) {
+        return streams.getComponentsNumber(models);
+    }
 
-public void appendBlock(int streamIndex, EncodedBlock block, long arrivalEpochMillis, boolean late) {
+    public void appendBlock(int streamIndex, EncodedBlock block, long arrivalEpochMillis, boolean late) {
         if (rowCount++ == 0) {
             baseEpochMillis = arrivalEpochMillis;
         }

@@ -11,7 +11,8 @@ public record ReportFilter(
         Optional<Long> modelId,
         Optional<Boolean> late,
         long fromEpochMillis,
-        long toEpochMillis, String component) {
+        long toEpochMillis,
+        String component) {
     public static final ReportFilter ALL = fromQuery(ReportQuery.getDefaultInstance());
 
     public static ReportFilter fromQuery(ReportQuery query) {
@@ -21,12 +22,14 @@ public record ReportFilter(
                 query.hasModelId() ? Optional.of(query.getModelId()) : Optional.empty(),
                 query.hasLate() ? Optional.of(query.getLate()) : Optional.empty(),
                 query.hasFromEpochMillis() ? query.getFromEpochMillis() : Long.MIN_VALUE,
-                query.hasToEpochMillis() ? query.getToEpochMillis() : Long.MAX_VALUE, query.getComponent());
+                query.hasToEpochMillis() ? query.getToEpochMillis() : Long.MAX_VALUE,
+                query.getComponent());
     }
 
     /** Drops the conditions in which two copies of one report can differ. */
     ReportFilter withoutArrivalConditions() {
-        return new ReportFilter(robotNames, siteNames, modelId, Optional.empty(), Long.MIN_VALUE, Long.MAX_VALUE, component);
+        return new ReportFilter(
+                robotNames, siteNames, modelId, Optional.empty(), Long.MIN_VALUE, Long.MAX_VALUE, component);
     }
 
     boolean matchesStream(ReportStream stream) {

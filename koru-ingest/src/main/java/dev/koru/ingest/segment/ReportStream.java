@@ -1,33 +1,41 @@
 package dev.koru.ingest.segment;
-import dev.koru.protocol.Components;
-import dev.koru.ingest.proto.ComponentModelIds;
 
 import dev.koru.ingest.encoding.ByteReader;
 import dev.koru.ingest.encoding.ByteWriter;
+import dev.koru.ingest.proto.ComponentModelIds;
 import dev.koru.ingest.proto.SegmentColumns;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.report.MetricNames;
 import java.util.ArrayList;
 import java.util.List;
 
 /** What consecutive reports of a robot have in common. It holds names, so a segment is readable without the inventory. */
-public record ReportStream(String robotName, String siteName, long bootId, long modelId, MetricNames metricNames, ComponentModelIds otherModels) {
-/** Creates the stream of a robot that has only the component "main". */
-public ReportStream(String robotName, String siteName, long bootId, long modelId, MetricNames metricNames) {
-this(robotName, siteName, bootId, modelId, metricNames, ComponentModelIds.getDefaultInstance()); }
+public record ReportStream(
+        String robotName,
+        String siteName,
+        long bootId,
+        long modelId,
+        MetricNames metricNames,
+        ComponentModelIds otherModels) {
+    /** Creates the stream of a robot that has only the component "main". */
+    public ReportStream(String robotName, String siteName, long bootId, long modelId, MetricNames metricNames) {
+        this(robotName, siteName, bootId, modelId, metricNames, ComponentModelIds.getDefaultInstance());
+    }
 
-/** Returns 0 if the robot had no model of {@code component}. */
-long getModelId(String component) {
- if (component.equals(Components.MAIN)) { return modelId; }
- int index = otherModels.getComponentsList().indexOf(component);
- return index < 0 ? 0 : otherModels.getModelIds(index);
-}
-
+    /** Returns 0 if the robot had no model of {@code component}. */
+    long getModelId(String component) {
+        if (component.equals(Components.MAIN)) {
+            return modelId;
+        }
+        int index = otherModels.getComponentsList().indexOf(component);
+        return index < 0 ? 0 : otherModels.getModelIds(index);
+    }
 
     static List<ReportStream> readAll(SegmentColumns columns) {
         ByteReader input = ByteReader.fromCompressed(columns.getStreams());
         ByteReader nameNumbers = ByteReader.fromCompressed(columns.getStreamNameNumbers());
         ByteReader componentNumbers = ByteReader.fromCompressed(columns.getStreamComponentNumbers());
-List<MetricNames> nameLists = MetricNames.parseTable(columns.getMetricNamesList());
+        List<MetricNames> nameLists = MetricNames.parseTable(columns.getMetricNamesList());
         List<ReportStream> streams = new ArrayList<>();
         while (input.hasRemaining()) {
             String robotName = input.readString();
@@ -35,8 +43,9 @@ List<MetricNames> nameLists = MetricNames.parseTable(columns.getMetricNamesList(
             long modelId = input.readVarint();
             MetricNames names = nameLists.get(nameNumbers.hasRemaining() ? nameNumbers.readInt() : 0);
             int number = componentNumbers.hasRemaining() ? componentNumbers.readInt() : 0;
-ComponentModelIds otherModels = number == 0 ? ComponentModelIds.getDefaultInstance() : columns.getComponentModels(number - 1);
-streams.add(new ReportStream(robotName, siteName, input.readVarint(), modelId, names, otherModels));
+            ComponentModelIds otherModels =
+                    number == 0 ? ComponentModelIds.getDefaultInstance() : columns.getComponentModels(number - 1);
+            streams.add(new ReportStream(robotName, siteName, input.readVarint(), modelId, names, otherModels));
         }
         return streams;
     }

@@ -45,9 +45,10 @@ public final class SegmentEncoder {
         byte[] groupedRows = groupRows(rows, streamOffsets.clone());
         IntBuffer nameNumbers =
                 source.getStreamNameNumbers().asReadOnlyByteBuffer().asIntBuffer();
-        IntBuffer componentNumbers = source.getStreamComponentNumbers().asReadOnlyByteBuffer().asIntBuffer();
-ByteWriter sortedComponentNumbers = new ByteWriter(0);
-IntBuffer keys = source.getStreamKeys().asReadOnlyByteBuffer().asIntBuffer();
+        IntBuffer componentNumbers =
+                source.getStreamComponentNumbers().asReadOnlyByteBuffer().asIntBuffer();
+        ByteWriter sortedComponentNumbers = new ByteWriter(0);
+        IntBuffer keys = source.getStreamKeys().asReadOnlyByteBuffer().asIntBuffer();
         byte[] streams = source.getStreams().toByteArray();
         ByteWriter sortedStreams = new ByteWriter(streams.length);
         for (long key : sortStreams(keys)) {
@@ -58,10 +59,15 @@ IntBuffer keys = source.getStreamKeys().asReadOnlyByteBuffer().asIntBuffer();
             int startOffset = index == 0 ? 0 : keys.get(2 * index - 1);
             sortedStreams.writeBytes(streams, startOffset, keys.get(2 * index + 1) - startOffset);
             encoder.encodeStream(groupedRows, streamOffsets[index], streamOffsets[index + 1], nameNumbers.get(index));
-if (source.getComponentModelsCount() > 0) { sortedComponentNumbers.writeVarint(componentNumbers.get(index)); }
-}
-SegmentColumns.Builder columns = SegmentColumns.newBuilder();
-if (source.getComponentModelsCount() > 0) { columns.addAllComponentModels(source.getComponentModelsList()).setStreamComponentNumbers(sortedComponentNumbers.compressContent()); }
+            if (source.getComponentModelsCount() > 0) {
+                sortedComponentNumbers.writeVarint(componentNumbers.get(index));
+            }
+        }
+        SegmentColumns.Builder columns = SegmentColumns.newBuilder();
+        if (source.getComponentModelsCount() > 0) {
+            columns.addAllComponentModels(source.getComponentModelsList())
+                    .setStreamComponentNumbers(sortedComponentNumbers.compressContent());
+        }
         encoder.readings.writeTo(columns);
         return SegmentFormat.wrapColumns(columns.addAllMetricNames(source.getMetricNamesList())
                 .setStreamNameNumbers(encoder.streamNameNumbers.compressContent())

@@ -1,8 +1,8 @@
 package dev.koru.ingest.segment;
-import dev.koru.ingest.proto.ComponentModelIds;
 
 import com.google.protobuf.ByteString;
 import dev.koru.ingest.encoding.ByteWriter;
+import dev.koru.ingest.proto.ComponentModelIds;
 import dev.koru.ingest.proto.SegmentRows;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,8 +15,8 @@ final class StreamTable {
     private final ByteWriter streamNameNumbers = new ByteWriter(0);
     private final Map<ByteString, Integer> nameNumbers = new LinkedHashMap<>();
     private final ByteWriter streamComponentNumbers = new ByteWriter(0);
-private final Map<ComponentModelIds, Integer> componentNumbers = new LinkedHashMap<>();
-private int streamCount;
+    private final Map<ComponentModelIds, Integer> componentNumbers = new LinkedHashMap<>();
+    private int streamCount;
     private int nameBytes;
 
     StreamTable(long firstStreamNumber) {
@@ -33,9 +33,11 @@ private int streamCount;
             table.streamNameNumbers.writeFixedInt(0);
         }
         captured.getMetricNamesList().forEach(table::getNamesNumber);
-table.streamComponentNumbers.writeBytes(captured.getStreamComponentNumbers());
-while (table.streamComponentNumbers.getSize() < Integer.BYTES * table.streamCount) { table.streamComponentNumbers.writeFixedInt(0); }
-captured.getComponentModelsList().forEach(table::getComponentsNumber);
+        table.streamComponentNumbers.writeBytes(captured.getStreamComponentNumbers());
+        while (table.streamComponentNumbers.getSize() < Integer.BYTES * table.streamCount) {
+            table.streamComponentNumbers.writeFixedInt(0);
+        }
+        captured.getComponentModelsList().forEach(table::getComponentsNumber);
         return table;
     }
 
@@ -62,13 +64,16 @@ captured.getComponentModelsList().forEach(table::getComponentsNumber);
         streamKeys.writeFixedInt(streams.getSize());
         streamNameNumbers.writeFixedInt(getNamesNumber(stream.metricNames().encoded()));
         streamComponentNumbers.writeFixedInt(getComponentsNumber(stream.otherModels()));
-return streamCount++; }
+        return streamCount++;
+    }
 
-int getComponentsNumber(ComponentModelIds models) {
- if (models.getComponentsCount() == 0) { return 0; }
- nameBytes += componentNumbers.containsKey(models) ? 0 : models.getSerializedSize();
- return componentNumbers.computeIfAbsent(models, absent -> componentNumbers.size() + 1);
-}
+    int getComponentsNumber(ComponentModelIds models) {
+        if (models.getComponentsCount() == 0) {
+            return 0;
+        }
+        nameBytes += componentNumbers.containsKey(models) ? 0 : models.getSerializedSize();
+        return componentNumbers.computeIfAbsent(models, absent -> componentNumbers.size() + 1);
+    }
 
     int getNamesNumber(ByteString names) {
         if (names.isEmpty()) {
@@ -84,7 +89,10 @@ int getComponentsNumber(ComponentModelIds models) {
                 .setStreamKeys(streamKeys.toByteString())
                 .setStreamNameNumbers(streamNameNumbers.toByteString())
                 .addAllMetricNames(nameNumbers.keySet())
-                .addAllComponentModels(componentNumbers.keySet()).setStreamComponentNumbers(componentNumbers.isEmpty() ? ByteString.EMPTY : streamComponentNumbers.toByteString()).setStreamCount(streamCount)
+                .addAllComponentModels(componentNumbers.keySet())
+                .setStreamComponentNumbers(
+                        componentNumbers.isEmpty() ? ByteString.EMPTY : streamComponentNumbers.toByteString())
+                .setStreamCount(streamCount)
                 .setFirstStreamNumber(firstStreamNumber);
     }
 }

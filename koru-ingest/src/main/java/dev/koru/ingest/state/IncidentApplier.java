@@ -1,7 +1,7 @@
 package dev.koru.ingest.state;
-import dev.koru.ingest.proto.ComponentModelIds;
 
 import dev.koru.ingest.migration.PartitionFeature;
+import dev.koru.ingest.proto.ComponentModelIds;
 import dev.koru.ingest.segment.EncodedBlock;
 import dev.koru.ingest.segment.ReportStream;
 import dev.koru.protocol.report.HealthReport;
@@ -142,12 +142,15 @@ final class IncidentApplier {
             state.tally.addEvents(incident.getMetricId(), 1);
         });
         ComponentModelIds.Builder otherModels = ComponentModelIds.newBuilder();
-for (ComponentCounters.Component other : state.components.listOthers()) {
-   robot.getTimeline(other.name())
+        for (ComponentCounters.Component other : state.components.listOthers()) {
+            robot.getTimeline(other.name())
                     .findChangeBefore(
                             incident.getEpochMillis(),
                             modelId -> getPriority(state, robot.getStatus(other.name()), modelId))
-                    .ifPresent(change -> {addToComponent(other, robot, incident, occurredMillis, change.getModelId()); otherModels.addComponents(other.name()).addModelIds(change.getModelId());});
+                    .ifPresent(change -> {
+                        addToComponent(other, robot, incident, occurredMillis, change.getModelId());
+                        otherModels.addComponents(other.name()).addModelIds(change.getModelId());
+                    });
         }
         SiteCounter.selectSite(state, slot, state.getSiteName(incident.getSiteId()));
         MetricKey key = new MetricKey(incident.getMetricName(), true);
@@ -162,7 +165,9 @@ for (ComponentCounters.Component other : state.components.listOthers()) {
                                 robot.name,
                                 state.getSiteName(incident.getSiteId()),
                                 incident.getKeyHash(),
-                                knownModelId.orElse(0L), names, otherModels.build())),
+                                knownModelId.orElse(0L),
+                                names,
+                                otherModels.build())),
                 new EncodedBlock(EncodedBlock.POSTED_SEQUENCE, 1, ageMillis, ReportCodec.encode(List.of(report), names))
                         .withDelay(state.arrivalEpochMillis - state.epochMillis),
                 state.arrivalEpochMillis,

@@ -1,11 +1,10 @@
 package dev.koru.ingest.state;
-import dev.koru.ingest.proto.ComponentModelIds;
-import java.util.Arrays;
 
 import com.google.protobuf.ByteString;
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.migration.ChangeListTimelines;
 import dev.koru.ingest.migration.PartitionFeature;
+import dev.koru.ingest.proto.ComponentModelIds;
 import dev.koru.ingest.proto.PartitionSnapshot.DeferredBlock;
 import dev.koru.ingest.segment.EncodedBlock;
 import dev.koru.ingest.segment.ReportStream;
@@ -20,6 +19,7 @@ import dev.koru.protocol.wire.Attribution;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportCounts;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -47,10 +47,10 @@ final class ReportApplier {
     private final List<MetricNames> metricNames;
     private final int[] namesNumbers;
     /** Both are by model index. */
-private final ComponentModelIds[] otherModels;
+    private final ComponentModelIds[] otherModels;
 
-private final int[] componentNumbers;
-private final EvidenceRecorder recorder;
+    private final int[] componentNumbers;
+    private final EvidenceRecorder recorder;
     private final ReadingSummer readings;
 
     /** By model index. */
@@ -64,9 +64,12 @@ private final EvidenceRecorder recorder;
         recorder = new EvidenceRecorder(state, metricNames);
         namesNumbers =
                 metricNames.stream().mapToInt(state.openSegment::getNamesNumber).toArray();
-        otherModels = Arrays.stream(attributions).map(ReportApplier::listOtherModels).toArray(ComponentModelIds[]::new);
-componentNumbers = Arrays.stream(otherModels).mapToInt(state.openSegment::getComponentsNumber).toArray();
-readings = new ReadingSummer(state.metricTotals, metricNames, state.epochMillis);
+        otherModels =
+                Arrays.stream(attributions).map(ReportApplier::listOtherModels).toArray(ComponentModelIds[]::new);
+        componentNumbers = Arrays.stream(otherModels)
+                .mapToInt(state.openSegment::getComponentsNumber)
+                .toArray();
+        readings = new ReadingSummer(state.metricTotals, metricNames, state.epochMillis);
         criticalFilters = IntStream.range(0, attributions.length)
                 .mapToObj(index -> new CriticalEventFilter(state, batch.getModelIds(index), attributions[index]))
                 .toList();
@@ -78,12 +81,14 @@ readings = new ReadingSummer(state.metricTotals, metricNames, state.epochMillis)
     }
 
     private static ComponentModelIds listOtherModels(Attribution attribution) {
-ComponentModelIds.Builder models = ComponentModelIds.newBuilder();
-attribution.getComponentModelsList().forEach(model -> models.addComponents(model.getComponent()).addModelIds(model.getModelId()));
-return models.build();
-}
+        ComponentModelIds.Builder models = ComponentModelIds.newBuilder();
+        attribution
+                .getComponentModelsList()
+                .forEach(model -> models.addComponents(model.getComponent()).addModelIds(model.getModelId()));
+        return models.build();
+    }
 
-ApplyResult applyBatch() {
+    ApplyResult applyBatch() {
         prefetchRobots();
         ReportCounts before = ReportCounters.toCounts(state.totals, 0);
         Set<Integer> refusedRobotIds = applyRows();
@@ -433,9 +438,9 @@ ApplyResult applyBatch() {
         long bootId = columns.getLong(row, ReportColumn.BOOT_ID);
         int siteId = columns.getInt(row, ReportColumn.SITE_ID);
         int modelIndex = columns.getInt(row, ReportColumn.MODEL_INDEX);
-long modelId = batch.getModelIds(modelIndex);
-  int namesIndex = columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX);
-long tableNumbers = ((long) componentNumbers[modelIndex] << Integer.SIZE) | namesNumbers[namesIndex];
+        long modelId = batch.getModelIds(modelIndex);
+        int namesIndex = columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX);
+        long tableNumbers = ((long) componentNumbers[modelIndex] << Integer.SIZE) | namesNumbers[namesIndex];
         if (robotRows.get(slot, Field.STREAM_NUMBER) < firstStreamNumber
                 || robotRows.get(slot, Field.STREAM_NAMES_NUMBER) != tableNumbers
                 || robotRows.get(slot, Field.STREAM_BOOT_ID) != bootId
@@ -447,7 +452,13 @@ long tableNumbers = ((long) componentNumbers[modelIndex] << Integer.SIZE) | name
             RobotState robot = state.robots.getRobot(slot);
             int streamIndex = state.openSegment.addStream(
                     robot.id,
-                    new ReportStream(robot.name, getSiteName(siteId), bootId, modelId, metricNames.get(namesIndex), otherModels[modelIndex]));
+                    new ReportStream(
+                            robot.name,
+                            getSiteName(siteId),
+                            bootId,
+                            modelId,
+                            metricNames.get(namesIndex),
+                            otherModels[modelIndex]));
             robotRows.set(slot, Field.STREAM_NAMES_NUMBER, tableNumbers);
             robotRows.set(slot, Field.STREAM_NUMBER, firstStreamNumber + streamIndex);
             robotRows.set(slot, Field.STREAM_BOOT_ID, bootId);

@@ -36,8 +36,8 @@ final class RobotRows {
         STREAM_BOOT_ID,
         STREAM_SITE_ID,
         STREAM_MODEL_ID,
-/** The high half numbers the models of the stream's other components. */
-STREAM_NAMES_NUMBER,
+        /** The high half numbers the models of the stream's other components. */
+        STREAM_NAMES_NUMBER,
         /** 1 if the following fields hold an {@link OpenReportPeriod}. */
         PERIOD_OPEN,
         PERIOD_BOOT_ID,

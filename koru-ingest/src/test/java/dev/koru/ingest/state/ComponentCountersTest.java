@@ -1,7 +1,4 @@
 package dev.koru.ingest.state;
-import dev.koru.ingest.segment.ReportFilter;
-import dev.koru.protocol.wire.StoredReport;
-import dev.koru.protocol.wire.ReportQuery;
 
 import static dev.koru.protocol.BuiltInMetrics.CRASH;
 import static dev.koru.protocol.BuiltInMetrics.TAKEOVER;
@@ -14,6 +11,7 @@ import dev.koru.ingest.ReportRow;
 import dev.koru.ingest.SummaryRow;
 import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.proto.PartitionEntry;
+import dev.koru.ingest.segment.ReportFilter;
 import dev.koru.protocol.Components;
 import dev.koru.protocol.wire.ActivationCounts;
 import dev.koru.protocol.wire.Attribution;
@@ -21,11 +19,13 @@ import dev.koru.protocol.wire.ComponentModel;
 import dev.koru.protocol.wire.IncidentCounter;
 import dev.koru.protocol.wire.IncidentPosting;
 import dev.koru.protocol.wire.ObservedModels;
+import dev.koru.protocol.wire.ReportQuery;
 import dev.koru.protocol.wire.RobotCounters;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.RobotStatusPage;
 import dev.koru.protocol.wire.RobotStatusQuery;
 import dev.koru.protocol.wire.Stamp;
+import dev.koru.protocol.wire.StoredReport;
 import dev.koru.protocol.wire.WorstRobots;
 import dev.koru.protocol.wire.WorstRobotsQuery;
 import java.io.IOException;
@@ -113,20 +113,24 @@ class ComponentCountersTest {
     }
 
     @Test
-void storedReportsNameTheModelOfEachComponent() throws IOException {
- partition.applyReports(TestFleet.createReportFrame(0, 1, 1));
- long sequence = 1;
- for (long modelId : List.of(OLD_ID, NEW_ID, OLD_ID)) {
-  ReportRow.Builder frame = TestFleet.createReportFrame(0, ++sequence, 1);
-  frame.getBlockBuilder().setAttribution(createAttribution(modelId));
-  partition.applyReports(frame);
-  partition.restartFromSnapshot();
- }
+    void storedReportsNameTheModelOfEachComponent() throws IOException {
+        partition.applyReports(TestFleet.createReportFrame(0, 1, 1));
+        long sequence = 1;
+        for (long modelId : List.of(OLD_ID, NEW_ID, OLD_ID)) {
+            ReportRow.Builder frame = TestFleet.createReportFrame(0, ++sequence, 1);
+            frame.getBlockBuilder().setAttribution(createAttribution(modelId));
+            partition.applyReports(frame);
+            partition.restartFromSnapshot();
+        }
 
- assertThat(partition.readReports(ReportFilter.fromQuery(ReportQuery.newBuilder().setComponent(GRASPING).build()))).extracting(StoredReport::getModelId).containsExactly(0L, OLD_ID, NEW_ID, OLD_ID);
-}
+        assertThat(partition.readReports(ReportFilter.fromQuery(
+                        ReportQuery.newBuilder().setComponent(GRASPING).build())))
+                .extracting(StoredReport::getModelId)
+                .containsExactly(0L, OLD_ID, NEW_ID, OLD_ID);
+    }
 
-@Test void switchOfOneComponentMakesAReportAmbiguousOnlyForThatOne() {
+    @Test
+    void switchOfOneComponentMakesAReportAmbiguousOnlyForThatOne() {
         Attribution.Builder attribution = createAttribution(NEW_ID);
         attribution.getComponentModelsBuilder(0).getAttributionBuilder().setAmbiguous(true);
         SummaryRow.Builder frame = TestFleet.createSummaryFrame(0, 1, 1);

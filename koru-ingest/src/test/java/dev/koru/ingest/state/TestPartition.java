@@ -141,9 +141,11 @@ final class TestPartition implements SegmentSink {
         return counts;
     }
 
-    List<StoredReport> readReports() throws IOException { return readReports(ReportFilter.ALL); }
+    List<StoredReport> readReports() throws IOException {
+        return readReports(ReportFilter.ALL);
+    }
 
-List<StoredReport> readReports(ReportFilter filter) throws IOException {
+    List<StoredReport> readReports(ReportFilter filter) throws IOException {
         applyEntry(PartitionEntry.newBuilder().setSealThresholdBytes(1));
         List<StoredReport> reports = new ArrayList<>();
         for (SegmentRows rows : segments) {
