@@ -26,6 +26,11 @@ final class GatewayHealth {
         partitionIds.forEach(partitionId -> graceEndsByPartitionId.put(partitionId, nowMillis + RECOVERY_GRACE_MILLIS));
     }
 
+    /** Returns true only if {@link #findDegradation} finds none for any site. */
+    boolean servesAllSites(long nowMillis) {
+        return confirmer.hasMajority() && !isolation.isIsolated() && partitions.areAllHealthy(nowMillis);
+    }
+
     DegradationReason findDegradation(int siteId, long nowMillis) {
         PartitionLink partition = partitions.getSiteLink(siteId);
         if (!confirmer.hasMajority() || (isolation.isIsolated() && partition.isSilent(nowMillis))) {

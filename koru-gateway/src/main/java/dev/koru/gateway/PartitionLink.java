@@ -16,8 +16,14 @@ final class PartitionLink {
     /** The least time from an acknowledgement to the next flush. A shorter one costs CPU; see journal/replay-freshness.md. */
     private static final long MIN_FLUSH_DELAY_MILLIS = 50;
 
-    /** A gateway's robots are spread over all partitions, so more partitions mean more and smaller batches. See journal/scaling.md. */
-    private static final long FLUSH_DELAY_MILLIS_PER_PARTITION = 5;
+    /**
+     * A gateway's robots are spread over all partitions, so more partitions mean more and smaller batches. From this count on,
+     * all links flush together at a fixed interval, which needs one wake-up. See journal/gateway.md.
+     */
+    private static final int MIN_ALIGNED_PARTITION_COUNT = 8;
+
+    private static final long ALIGNED_INTERVAL_MILLIS_PER_PARTITION = 14;
+    private static final long MAX_ALIGNED_INTERVAL_MILLIS = 200;
 
     /** The gate does not wait for raw reports, so a gateway sends them less often. */
     private static final long BULK_INTERVAL_MILLIS_PER_PARTITION = 30;
@@ -46,6 +52,7 @@ final class PartitionLink {
     private static final int SUMMARY_WINDOW_BYTES = 2 << 20;
 
     private final EventLoop eventLoop;
+    private final long gatewayBootId;
     private final Lane<SummaryBatchWriter> summaryLane;
     private final Lane<ReportBatchWriter> bulkLane;
     private final Lane<ReportBatchWriter> backlogLane;
@@ -63,6 +70,7 @@ final class PartitionLink {
 
     PartitionLink(NodeContext context, EventLoop eventLoop, int partitionId, long gatewayBootId) {
         this.eventLoop = eventLoop;
+        this.gatewayBootId = gatewayBootId;
         flushTimer = new DeadlineTimer(eventLoop, this::flushLanes);
         urgentFlushTimer = new DeadlineTimer(eventLoop, this::flushUrgently);
         summaryLane = new Lane<>(
@@ -124,7 +132,7 @@ final class PartitionLink {
 
     /** Returns whether two flushes in a row have had no answer. */
     boolean isSilent(long nowMillis) {
-        return responseMillis < nowMillis - 2 * MAX_FLUSH_INTERVAL_MILLIS;
+        return responseMillis < nowMillis - 2 * getFlushIntervalMillis();
     }
 
     long getHealthyMillis(long nowMillis) {
@@ -145,9 +153,25 @@ final class PartitionLink {
         return Math.max(MIN_WINDOW_BYTES, Math.min(MAX_WINDOW_BYTES, TOTAL_WINDOW_BYTES / Math.max(1, gatewayCount)));
     }
 
+    private boolean isAligned() {
+        return partitionCount >= MIN_ALIGNED_PARTITION_COUNT;
+    }
+
+    private long getFlushIntervalMillis() {
+        return isAligned()
+                ? Math.min(MAX_ALIGNED_INTERVAL_MILLIS, ALIGNED_INTERVAL_MILLIS_PER_PARTITION * partitionCount)
+                : MAX_FLUSH_INTERVAL_MILLIS;
+    }
+
     /** An empty summary batch advances the partition's watermark. */
     private void flushLanes() {
-        flushDeadlineMillis = eventLoop.getTimeMillis() + MAX_FLUSH_INTERVAL_MILLIS;
+        long intervalMillis = getFlushIntervalMillis();
+        flushDeadlineMillis = eventLoop.getTimeMillis() + intervalMillis;
+        if (isAligned()) {
+            // The boot id gives each gateway another phase.
+            flushDeadlineMillis -=
+                    Math.floorMod(flushDeadlineMillis + Math.floorMod(gatewayBootId, intervalMillis), intervalMillis);
+        }
         flushTimer.setDeadline(flushDeadlineMillis);
         if (urgentFlushTimer.isPending()) {
             urgentFlushTimer.cancel();
@@ -170,10 +194,10 @@ final class PartitionLink {
 
     private void recordSummaryResponse(IngestResponse response) {
         long nowMillis = eventLoop.getTimeMillis();
-        flushDeadlineMillis = Math.min(
-                flushDeadlineMillis,
-                nowMillis + Math.max(MIN_FLUSH_DELAY_MILLIS, FLUSH_DELAY_MILLIS_PER_PARTITION * partitionCount));
-        flushTimer.setDeadline(flushDeadlineMillis);
+        if (!isAligned()) {
+            flushDeadlineMillis = Math.min(flushDeadlineMillis, nowMillis + MIN_FLUSH_DELAY_MILLIS);
+            flushTimer.setDeadline(flushDeadlineMillis);
+        }
         responseMillis = nowMillis;
         if (!isHealthy(nowMillis)) {
             healthySinceMillis = nowMillis;

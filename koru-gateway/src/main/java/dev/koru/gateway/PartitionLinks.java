@@ -25,6 +25,10 @@ final class PartitionLinks {
         return SitePartitions.getPartitionId(siteId, partitionCount);
     }
 
+    boolean areAllHealthy(long nowMillis) {
+        return links.stream().allMatch(link -> link.isHealthy(nowMillis));
+    }
+
     void applyTopology(Topology topology, long generation) {
         for (int id = links.size(); id < topology.getPartitionsCount(); id++) {
             PartitionLink link = factory.apply(id);

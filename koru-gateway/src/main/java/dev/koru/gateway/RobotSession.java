@@ -318,22 +318,21 @@ final class RobotSession {
         send(message);
     }
 
-    void checkTimers(long nowMillis) {
+    void checkTimers(long nowMillis, boolean servesAllSites, boolean nearConnectionLimit) {
         if (awaitedStamp != null && !shard.getView().isOlderThan(awaitedStamp)) {
             awaitedStamp = null;
             sendDirective();
         }
         long idleMillis = nowMillis - receiveTimeMillis;
         if (standby
-                && idleMillis > EVICTION_TIMEOUT_MILLIS
-                && shard.getServices().network().isNearConnectionLimit()) {
+                && idleMillis > EVICTION_TIMEOUT_MILLIS && nearConnectionLimit) {
             send(GatewayMessage.newBuilder()
                     .setRejection("the gateway's open-file limit leaves no socket for a standby connection")
                     .build());
             connection.close();
         } else if (!standby && idleMillis > IDLE_TIMEOUT_MILLIS) {
             connection.close();
-        } else if (isHeartbeatDue(nowMillis)) {
+        } else if (isHeartbeatDue(nowMillis, servesAllSites)) {
             sendAcknowledgement(nowMillis);
         }
     }
@@ -352,14 +351,16 @@ final class RobotSession {
         }
     }
 
-    private boolean isHeartbeatDue(long nowMillis) {
+    private boolean isHeartbeatDue(long nowMillis, boolean servesAllSites) {
         long silenceMillis = nowMillis - sendTimeMillis;
         if (standby) {
             return silenceMillis >= STANDBY_HEARTBEAT_MILLIS;
         }
-        return acknowledgesOnRequest
-                ? silenceMillis >= ON_REQUEST_HEARTBEAT_MILLIS || sentDegraded != isDegraded(nowMillis)
-                : silenceMillis >= HEARTBEAT_MILLIS;
+        if (!acknowledgesOnRequest) {
+            return silenceMillis >= HEARTBEAT_MILLIS;
+        }
+        boolean degraded = servesAllSites ? hasEarlierGeneration() : isDegraded(nowMillis);
+        return silenceMillis >= ON_REQUEST_HEARTBEAT_MILLIS || sentDegraded != degraded;
     }
 
     /** Returns true after a pause of this gateway that made the robot close the connection. */

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The sessions of one event loop. Views and confirmations arrive in the order in which the controllers sent them. */
 final class Shard {
@@ -32,6 +33,10 @@ final class Shard {
     private final PauseDetector pauseDetector;
     private final DeadlineTimer remainingChangesTimer;
     private final DialPacer dialPacer;
+
+    /** A copy of {@link #sessions}, or null after a change. The cache misses of a loop overlap only in an array. */
+    private RobotSession @Nullable [] sessionArray;
+
     private volatile FleetView view = FleetView.EMPTY;
     private String region = "";
     private long confirmedRound;
@@ -89,6 +94,7 @@ final class Shard {
     void addSession(RobotSession session) {
         dialPacer.recordHandshake();
         sessions.add(session);
+        sessionArray = null;
         RobotSession previous = services.sessions().addSession(session);
         if (previous != null) {
             previous.getEventLoop().execute(previous::supersede);
@@ -97,8 +103,16 @@ final class Shard {
 
     void removeSession(RobotSession session) {
         sessions.remove(session);
+        sessionArray = null;
         grantIssuer.removeRequest(session);
         services.sessions().removeSession(session);
+    }
+
+    private RobotSession[] getSessionArray() {
+        if (sessionArray == null) {
+            sessionArray = sessions.toArray(new RobotSession[0]);
+        }
+        return sessionArray;
     }
 
     void applyView(FleetView next) {
@@ -107,6 +121,7 @@ final class Shard {
             sessions.forEach(RobotSession::close);
             sessions.forEach(grantIssuer::removeRequest);
             sessions.clear();
+            sessionArray = null;
         }
         boolean robotsChanged = !next.hasSameRobots(view);
         boolean directivesChanged = !next.hasSameDirectives(view);
@@ -134,7 +149,7 @@ final class Shard {
 
     private int sendWithdrawals(boolean standby) {
         int withdrawalCount = 0;
-        for (RobotSession session : sessions) {
+        for (RobotSession session : getSessionArray()) {
             if (session.isStandby() == standby && session.sendWithdrawal()) {
                 withdrawalCount++;
             }
@@ -144,7 +159,7 @@ final class Shard {
 
     private void sendRemainingChanges() {
         double remainingCount = view.getGatewayShare(MAX_DIRECTIVE_BURST);
-        for (RobotSession session : sessions) {
+        for (RobotSession session : getSessionArray()) {
             session.checkDirective();
             if (session.isDirectiveOutdated() && remainingCount-- > 0) {
                 session.sendOutdatedDirective();
@@ -172,8 +187,10 @@ final class Shard {
             grantIssuer.refuseRequests();
         }
         int activeCount = 0;
-        for (RobotSession session : sessions) {
-            session.checkTimers(nowMillis);
+        boolean servesAllSites = services.health().servesAllSites(nowMillis);
+        boolean nearConnectionLimit = services.network().isNearConnectionLimit();
+        for (RobotSession session : getSessionArray()) {
+            session.checkTimers(nowMillis, servesAllSites, nearConnectionLimit);
             activeCount += session.isStandby() ? 0 : 1;
         }
         dialPacer.setActiveCount(activeCount);
