@@ -5,6 +5,8 @@ import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.RevertOrder;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The desired state of one component, with the unsettled revert orders that cover it. Cohorts share instances. Immutable. */
@@ -91,6 +93,34 @@ final class CohortState {
                 || masked.getRevokedDigestsList().contains(digest)
                 || masked.getFallbacksList().stream()
                         .noneMatch(fallback -> fallback.getDigest().equals(digest));
+    }
+
+    /** Returns whether a robot that follows {@code earlier} must download a model. */
+    boolean addsModel(CohortState earlier) {
+        Set<String> earlierDigests =
+                streamDownloads(earlier.saved).map(ModelManifest::getDigest).collect(Collectors.toSet());
+        return streamDownloads(saved)
+                .map(ModelManifest::getDigest)
+                .anyMatch(digest -> !digest.isEmpty() && !earlierDigests.contains(digest));
+    }
+
+    /** Returns whether all that differs from {@code earlier} are the models of a rollout that is to come. */
+    boolean differsOnlyInNewModels(CohortState earlier) {
+        return clearNewModels(saved).equals(clearNewModels(earlier.saved));
+    }
+
+    private static Stream<ModelManifest> streamDownloads(DesiredState desired) {
+        return Stream.concat(streamModels(desired), Stream.of(desired.getScheduledPrefetch()));
+    }
+
+    private static DesiredState clearNewModels(DesiredState desired) {
+        return desired.toBuilder()
+                .clearCandidate()
+                .clearCandidateUnpromoted()
+                .clearRolloutId()
+                .clearPrefetch()
+                .clearScheduledPrefetch()
+                .build();
     }
 
     private static boolean matchesRollout(RevertOrder order, DesiredState desired) {

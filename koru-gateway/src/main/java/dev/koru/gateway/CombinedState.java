@@ -19,7 +19,7 @@ import java.util.function.Function;
  */
 final class CombinedState {
     /** How a state differs from an earlier one. */
-    record Change(boolean sameDesiredState, boolean sameOrders, boolean withdrawsTarget) {}
+    record Change(boolean sameDesiredState, boolean sameOrders, boolean withdrawsTarget, boolean onlyStartsDownload) {}
 
     private final SortedMap<String, CohortState> statesByComponent;
     private final List<RevertOrder> orders;
@@ -85,12 +85,17 @@ final class CombinedState {
         if (change == null) {
             boolean sameDesiredState = statesByComponent.keySet().equals(earlier.statesByComponent.keySet());
             boolean withdrawsTarget = false;
+            boolean addsModel = false;
+            boolean differsOnlyInNewModels = sameDesiredState;
             for (Map.Entry<String, CohortState> entry : statesByComponent.entrySet()) {
                 CohortState before = earlier.getState(entry.getKey());
                 sameDesiredState &= entry.getValue().getSaved().equals(before.getSaved());
                 withdrawsTarget |= entry.getValue().withdrawsTarget(before);
+                addsModel |= entry.getValue().addsModel(before);
+                differsOnlyInNewModels &= entry.getValue().differsOnlyInNewModels(before);
             }
-            change = new Change(sameDesiredState, orderIds.equals(earlier.orderIds), withdrawsTarget);
+            boolean sameOrders = orderIds.equals(earlier.orderIds);
+            change = new Change(sameDesiredState, sameOrders, withdrawsTarget, addsModel && differsOnlyInNewModels && sameOrders && !withdrawsTarget);
             changes.put(earlier.cacheKey, change);
         }
         return change;

@@ -4,7 +4,7 @@ import dev.koru.protocol.TokenBucket;
 import dev.koru.runtime.EventLoop;
 
 /**
- * Tells the robots of one shard when to dial next, so that a fault or a mass reconnection causes handshakes at a bounded rate.
+ * Tells the robots of one shard when to dial next, so that a fault, a mass reconnection or a new stage causes handshakes at a bounded rate.
  * Runs on the shard's event loop.
  */
 final class DialPacer {
@@ -15,7 +15,14 @@ final class DialPacer {
 
     private static final long MAX_STANDBY_DELAY_MILLIS = 20_000;
 
+    /** Each download costs a handshake of about 1.5 ms. Four shards then use half of the thread that serves the models. */
+    private static final double DOWNLOADS_PER_SECOND = 80;
+
+    /** Robots send a frame at least every 2 s, so the tokens of that time must not be lost. */
+    private static final double MAX_DOWNLOAD_BURST = 2 * DOWNLOADS_PER_SECOND;
+
     private final EventLoop eventLoop;
+    private final TokenBucket downloads;
     private final TokenBucket quietHandshakes;
     private boolean quiet;
     private double nextSlotMillis = Double.NEGATIVE_INFINITY;
@@ -23,6 +30,7 @@ final class DialPacer {
 
     DialPacer(EventLoop eventLoop) {
         this.eventLoop = eventLoop;
+        downloads = new TokenBucket(DOWNLOADS_PER_SECOND, MAX_DOWNLOAD_BURST, eventLoop.getTimeMillis());
         quietHandshakes = new TokenBucket(
                 MAX_QUIET_HANDSHAKES_PER_SECOND, MAX_QUIET_HANDSHAKES_PER_SECOND, eventLoop.getTimeMillis());
     }
@@ -38,6 +46,15 @@ final class DialPacer {
 
     void setActiveCount(int activeCount) {
         this.activeCount = activeCount;
+    }
+
+    /**
+     * Returns whether a robot may be told to start a download now. One on a {@code standby} connection has usually been told by
+     * its active gateway, so it takes no token, and only waits until the others have been admitted.
+     */
+    boolean tryAdmitDownload(boolean standby) {
+        long nowMillis = eventLoop.getTimeMillis();
+        return standby ? downloads.isFull(nowMillis) : downloads.tryAcquire(1, nowMillis);
     }
 
     /** Reserves the next free time slot for one dial, and returns the delay until it. */

@@ -69,6 +69,11 @@ final class DirectiveTracker {
         return !compareState(view, robot).sameOrders() || isDirectiveOutdated(view, robot);
     }
 
+    /** Returns whether the next directive makes the robot download a model, and takes none away. */
+    boolean onlyStartsDownload(FleetView view, FleetView.Placement robot) {
+        return compareState(view, robot).onlyStartsDownload() && sentDirective.getCohortId() == robot.cohortId();
+    }
+
     Directive createDirective(FleetView view, FleetView.Placement robot) {
         return ReleasedHolds.addIds(describeStates(view, robot), ReleasedHolds.listIds(view, robot.robotId()));
     }

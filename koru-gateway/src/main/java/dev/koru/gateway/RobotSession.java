@@ -202,12 +202,13 @@ final class RobotSession {
             acceptOrders(frame.getHeldOrdersList());
             directiveOutdated = true;
         }
-        sendOutdatedDirective();
         if (standby
                 || (acknowledgesOnRequest
                         ? frame.getAcknowledgementRequested()
                         : forwarder.isAcknowledgementPending())) {
             sendAcknowledgement(nowMillis, frame.getPing());
+        } else {
+            sendOutdatedDirective();
         }
     }
 
@@ -252,8 +253,11 @@ final class RobotSession {
         return directiveOutdated;
     }
 
+    /** A directive that only starts a download waits for a later frame while too many robots have just started one. */
     void sendOutdatedDirective() {
-        if (directiveOutdated) {
+        if (directiveOutdated
+                && (!directives.onlyStartsDownload(shard.getView(), placement)
+                        || shard.getDialPacer().tryAdmitDownload(standby))) {
             sendDirective();
         }
     }

@@ -16,6 +16,11 @@ import dev.koru.protocol.wire.ViewUpdate;
 import java.util.Collections;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.function.Consumer;
+import dev.koru.protocol.wire.Assignments;
+import dev.koru.protocol.wire.DesiredState;
+import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.protocol.wire.ReportFrame;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +32,9 @@ class LargeGatewayTest {
     private static final RevertOrder ORDER = RevertOrders.createSuspension(
                     "cluster", GatewayFixture.CANDIDATE, GatewayFixture.ROLLOUT_ID, "test")
             .build();
+
+    private static final ModelManifest NEXT_MODEL =
+            ModelManifest.newBuilder().setDigest("d".repeat(64)).build();
 
     private final GatewayFixture fixture = new GatewayFixture();
     private final List<GatewayFixture.Robot> robots;
@@ -83,6 +91,36 @@ class LargeGatewayTest {
     }
 
     @Test
+    void pacesTheDirectivesThatStartADownload() {
+        publishDesiredState(desired -> desired.setPrefetch(NEXT_MODEL));
+
+        runWithFrames(2);
+        assertThat(countPrefetchingRobots()).isBetween(320L, 2 * (160 + 2 * 80L));
+
+        runWithFrames(9);
+        assertThat(countPrefetchingRobots()).isEqualTo(robots.size());
+    }
+
+    @Test
+    void orderOvertakesTheDirectivesThatWaitForADownload() {
+        publishDesiredState(desired -> desired.setPrefetch(NEXT_MODEL));
+        runWithFrames(1);
+
+        fixture.sendFromController(ORDER);
+
+        assertThat(robots).allMatch(robot -> robot.getLastUpdate().getRevertOrdersCount() == 1);
+    }
+
+    @Test
+    void doesNotPaceADownloadTogetherWithAnotherChange() {
+        publishDesiredState(desired -> desired.setPrefetch(NEXT_MODEL).setFrozen(true));
+
+        runWithFrames(1);
+
+        assertThat(countPrefetchingRobots()).isEqualTo(robots.size());
+    }
+
+    @Test
     void spreadsTheDialsThatFollowAFailover() {
         IntSummaryStatistics delays = summarizeRetryDelays();
 
@@ -122,6 +160,26 @@ class LargeGatewayTest {
                         .filter(robot -> robot.messages.stream().anyMatch(GatewayMessage::hasGrant))
                         .count())
                 .isBetween(expectedCount - 1L, expectedCount + 5L);
+    }
+
+    private void publishDesiredState(Consumer<DesiredState.Builder> change) {
+        Assignments.Builder assignments = GatewayFixture.createAssignments(true).toBuilder();
+        change.accept(assignments.getStatesBuilder(0));
+        fixture.publishUpdate(ViewUpdate.newBuilder().setAssignments(assignments));
+        fixture.runForMillis(50);
+    }
+
+    private void runWithFrames(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            robots.forEach(robot -> robot.sendFrame(ReportFrame.newBuilder()));
+            fixture.runForMillis(1000);
+        }
+    }
+
+    private long countPrefetchingRobots() {
+        return robots.stream()
+                .filter(robot -> robot.getLastUpdate().getDirective().getDesired().hasPrefetch())
+                .count();
     }
 
     private IntSummaryStatistics summarizeRetryDelays() {

@@ -15,14 +15,23 @@ public final class TokenBucket {
     }
 
     public boolean tryAcquire(double tokenCount, long nowMillis) {
-        if (nowMillis > refillTimeMillis) {
-            tokens = Math.min(capacity, tokens + (nowMillis - refillTimeMillis) * tokensPerSecond / 1000);
-            refillTimeMillis = nowMillis;
-        }
+        refillTokens(nowMillis);
         if (tokens < tokenCount) {
             return false;
         }
         tokens -= tokenCount;
         return true;
+    }
+
+    public boolean isFull(long nowMillis) {
+        refillTokens(nowMillis);
+        return tokens >= capacity;
+    }
+
+    private void refillTokens(long nowMillis) {
+        if (nowMillis > refillTimeMillis) {
+            tokens = Math.min(capacity, tokens + (nowMillis - refillTimeMillis) * tokensPerSecond / 1000);
+            refillTimeMillis = nowMillis;
+        }
     }
 }
