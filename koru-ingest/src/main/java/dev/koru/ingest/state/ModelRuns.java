@@ -170,14 +170,16 @@ final class ModelRuns {
         if (ordersEvidence) {
             recent.recordReports(firstSeconds, lastSeconds, modelId);
             // A status of another model that is dated just after the first report would end the run.
-            startSeconds = runs.stream()
-                    .filter(run -> run.modelId != modelId
-                            && run.firstSeconds > firstSeconds
-                            && run.lastSeconds <= firstSeconds + ModelTimeline.MAX_SKEW_SECONDS
-                            && run.lastSeconds + ModelTimeline.MAX_SKEW_SECONDS < lastSeconds)
-                    .mapToLong(run -> run.lastSeconds)
-                    .max()
-                    .orElse(firstSeconds);
+            long statusSeconds = Long.MIN_VALUE;
+            for (Run run : runs) {
+                if (run.modelId != modelId
+                        && run.firstSeconds > firstSeconds
+                        && run.lastSeconds <= firstSeconds + ModelTimeline.MAX_SKEW_SECONDS
+                        && run.lastSeconds + ModelTimeline.MAX_SKEW_SECONDS < lastSeconds) {
+                    statusSeconds = Math.max(statusSeconds, run.lastSeconds);
+                }
+            }
+            startSeconds = statusSeconds == Long.MIN_VALUE ? firstSeconds : statusSeconds;
         }
         insertReports(startSeconds, lastSeconds, modelId, cohortId);
         restoreLaterReports(lastSeconds, modelId, cohortId);
@@ -215,14 +217,17 @@ final class ModelRuns {
 
     /** Keeps the last {@link ModelTimeline#MAX_CHANGE_COUNT} runs. */
     StoredModelChanges toStored() {
-        while (runs.stream().filter(run -> run.kind != Kind.RETURN).count() > ModelTimeline.MAX_CHANGE_COUNT) {
+        while (runs.size() > ModelTimeline.MAX_CHANGE_COUNT
+                && runs.stream().filter(run -> run.kind != Kind.RETURN).count() > ModelTimeline.MAX_CHANGE_COUNT) {
             runs.remove(0);
         }
-        StoredModelChanges.Builder stored = ModelTimeline.encodeChanges(runs.stream()
-                .map(run -> ModelTimeline.createChange(run.firstSeconds, run.modelId, run.cohortId))
-                .toList());
-        runs.forEach(run ->
-                stored.addDurationSeconds(run.lastSeconds - run.firstSeconds).addKinds(run.kind));
+        StoredModelChanges.Builder stored = StoredModelChanges.newBuilder();
+        long previousSeconds = 0;
+        for (Run run : runs) {
+            ModelTimeline.appendChange(stored, run.firstSeconds - previousSeconds, run.modelId, run.cohortId);
+            stored.addDurationSeconds(run.lastSeconds - run.firstSeconds).addKinds(run.kind);
+            previousSeconds = run.firstSeconds;
+        }
         recent.writeTo(stored);
         return stored.build();
     }
@@ -279,7 +284,11 @@ final class ModelRuns {
 
     /** Returns the index of the last run that has begun by {@code seconds}, or -1. */
     private int findRunIndex(long seconds) {
-        return (int) runs.stream().takeWhile(run -> run.firstSeconds <= seconds).count() - 1;
+        int count = 0;
+        while (count < runs.size() && runs.get(count).firstSeconds <= seconds) {
+            count++;
+        }
+        return count - 1;
     }
 
     private boolean hasModel(int index, long modelId) {

@@ -5,9 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.ingest.migration.ChangeListTimelines;
 import dev.koru.ingest.proto.StoredModelChanges;
 import dev.koru.protocol.wire.RobotStatusPage;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
@@ -74,17 +72,26 @@ record ModelTimeline(ByteString encoded) {
         }
     }
 
-    static StoredModelChanges.Builder encodeChanges(List<RobotStatusPage.ModelChange> changes) {
+    private static StoredModelChanges.Builder encodeChanges(List<RobotStatusPage.ModelChange> changes) {
         StoredModelChanges.Builder stored = StoredModelChanges.newBuilder();
-        Map<Long, Integer> modelIndexes = new LinkedHashMap<>();
         long previousSeconds = 0;
         for (RobotStatusPage.ModelChange change : changes) {
-            stored.addElapsedSeconds(change.getEpochSeconds() - previousSeconds)
-                    .addCohortIds(change.getCohortId())
-                    .addModelIndexes(modelIndexes.computeIfAbsent(change.getModelId(), absent -> modelIndexes.size()));
+            appendChange(stored, change.getEpochSeconds() - previousSeconds, change.getModelId(), change.getCohortId());
             previousSeconds = change.getEpochSeconds();
         }
-        return stored.addAllModelIds(modelIndexes.keySet());
+        return stored;
+    }
+
+    /** {@code elapsedSeconds} is the time since the previous change, or since the epoch. */
+    static void appendChange(StoredModelChanges.Builder stored, long elapsedSeconds, long modelId, int cohortId) {
+        int modelIndex = 0;
+        while (modelIndex < stored.getModelIdsCount() && stored.getModelIds(modelIndex) != modelId) {
+            modelIndex++;
+        }
+        if (modelIndex == stored.getModelIdsCount()) {
+            stored.addModelIds(modelId);
+        }
+        stored.addElapsedSeconds(elapsedSeconds).addCohortIds(cohortId).addModelIndexes(modelIndex);
     }
 
     static RobotStatusPage.ModelChange createChange(long epochSeconds, long modelId, int cohortId) {
