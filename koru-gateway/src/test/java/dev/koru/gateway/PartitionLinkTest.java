@@ -39,7 +39,7 @@ class PartitionLinkTest {
                 .hasSizeBetween(3, 5);
         assertThat(fixture.ingestRequests)
                 .filteredOn(IngestRequest::hasSummaryBatch)
-                .hasSizeBetween(16 * 9, 16 * 11);
+                .hasSizeBetween(16 * 12, 16 * 13);
         fixture.runForMillis(2000);
         assertThat(robot.getAcknowledgements())
                 .flatMap(Acknowledgement::getRangesList)
