@@ -95,7 +95,11 @@ final class CombinedState {
                 differsOnlyInNewModels &= entry.getValue().differsOnlyInNewModels(before);
             }
             boolean sameOrders = orderIds.equals(earlier.orderIds);
-            change = new Change(sameDesiredState, sameOrders, withdrawsTarget, addsModel && differsOnlyInNewModels && sameOrders && !withdrawsTarget);
+            change = new Change(
+                    sameDesiredState,
+                    sameOrders,
+                    withdrawsTarget,
+                    addsModel && differsOnlyInNewModels && sameOrders && !withdrawsTarget);
             changes.put(earlier.cacheKey, change);
         }
         return change;

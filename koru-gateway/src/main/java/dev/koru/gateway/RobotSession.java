@@ -328,8 +328,7 @@ final class RobotSession {
             sendDirective();
         }
         long idleMillis = nowMillis - receiveTimeMillis;
-        if (standby
-                && idleMillis > EVICTION_TIMEOUT_MILLIS && nearConnectionLimit) {
+        if (standby && idleMillis > EVICTION_TIMEOUT_MILLIS && nearConnectionLimit) {
             send(GatewayMessage.newBuilder()
                     .setRejection("the gateway's open-file limit leaves no socket for a standby connection")
                     .build());

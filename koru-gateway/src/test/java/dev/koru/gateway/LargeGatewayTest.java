@@ -3,11 +3,15 @@ package dev.koru.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.protocol.RevertOrders;
+import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.ClusterSettings;
+import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.GrantRequest;
 import dev.koru.protocol.wire.Hello;
+import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.Revocations;
 import dev.koru.protocol.wire.RobotMessage;
@@ -17,10 +21,6 @@ import java.util.Collections;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.function.Consumer;
-import dev.koru.protocol.wire.Assignments;
-import dev.koru.protocol.wire.DesiredState;
-import dev.koru.protocol.wire.ModelManifest;
-import dev.koru.protocol.wire.ReportFrame;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -178,7 +178,8 @@ class LargeGatewayTest {
 
     private long countPrefetchingRobots() {
         return robots.stream()
-                .filter(robot -> robot.getLastUpdate().getDirective().getDesired().hasPrefetch())
+                .filter(robot ->
+                        robot.getLastUpdate().getDirective().getDesired().hasPrefetch())
                 .count();
     }
 
