@@ -12,6 +12,9 @@
 The partition's leader undoes the later ones, and proposes one entry for each import. That changes no format of a log. The list has the last 64 imports and 20,000 moves; earlier moves get the time of its oldest import.
 `ReportExportTest.datesAMoveThatTheViewNoLongerLists` is the expected failure.
 
+**Why the limits remain.** Reports now name their cohort, but only the gate's counts use that. A segment has no column for it, and hourly sums also read the segments and archives
+of earlier releases, which need the dates of moves either way. Such a column would end this limit and that of [a restart of all replicas](failover-misdates-move.md) for new reports. It was not built.
+
 **Test.** `ReportExportTest.datesAMoveDuringAnOutageToItsImport` and `ignoresAnImportTimeAtWhichTheViewWasCurrent`, `InventoryControlTest`, `ReportExportTest.datesEachOfSeveralImportsDuringAnOutage`, `MoveHistoryTest`.
 
 **Cost.** Feature level 5, and 7 bytes for each stored move. A view grows by up to about 100 KB.

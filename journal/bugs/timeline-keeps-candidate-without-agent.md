@@ -12,5 +12,6 @@
 
 **Cost.** One optional field of the status.
 
-**Remains.** A canary that ran offline and lost those reports is shown on the old model from its last contact. One whose agent died at that contact sends the same.
-`ModelTimelineTest.candidateThatRanOfflineLastsUntilItsRestartAlthoughItsReportsAreLost` is the expected failure.
+**Lost reports.** A canary that ran offline and lost those reports was shown on the old model from its last contact. From feature level 7 the agent's
+[activation log](../report-attribution.md#the-activation-log) says every 5 s that the candidate still runs. An agent of `9eedafde` keeps the error.
+`ModelTimelineTest.candidateThatRanOfflineLastsUntilItsRestartAlthoughItsReportsAreLost` and `OfflineTimelineTest` test it.

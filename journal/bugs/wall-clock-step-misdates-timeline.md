@@ -13,7 +13,6 @@ all replicas are down, so `TimelineClock` keeps its last 64 offsets from the wal
 
 **Cost.** A backlog from before the last contact is ignored too, if the robot has not reported since and restarts before it has sent it.
 
-**Remains.** A step that leaves the reports within the time without contact. A robot that changed its model 100 s earlier, and one whose clock stepped forward by 100 s, send the same.
-No rule can tell them apart from what released agents send. Two extensions of the protocol could, and neither was built. The agent could save a server's wall clock, but a gateway with a wrong one would then
-misdate the critical events of all its robots. Or each block could carry its distance from its boot's last contact, which changes the spool, the frames and the log's batches.
-`ModelTimelineTest.changeWithoutAConnectionKeepsItsTimeDespiteAStepOfTheWallClock` is the expected failure.
+**A step within the time without contact.** A robot that changed its model 100 s earlier, and one whose clock stepped forward by 100 s, sent the same. From feature level 7 the agent's
+[activation log](../report-attribution.md#the-activation-log) has each period's distance from the last stored summary. An agent of `9eedafde` sends none, and keeps the error.
+`ModelTimelineTest.changeWithoutAConnectionKeepsItsTimeDespiteAStepOfTheWallClock` and `OfflineTimelineTest` test it.

@@ -78,6 +78,8 @@ public final class Agent {
         collector = new ReportCollector(eventLoop, random, bootId, spool, sender);
         components = new ComponentSet(eventLoop, random, config, ports, new ComponentListener());
         sender.setFailureListener(bootId, components.getMainSupervisor()::recordUndeliveredSignals);
+        ModelSupervisor main = components.getMainSupervisor();
+        sender.getActivations().start(bootId, main.getState(), main::recordActivationLog);
         collector.setModel(getRunningSource(), false);
         applyDirective();
     }
@@ -247,6 +249,8 @@ public final class Agent {
             HealthReport report, long endMillis, BiFunction<String, ReportAttributor, ReportSource> findSource) {
         Map<String, ReportSource> sources = components.collectSources(findSource);
         collector.addReport(report, endMillis, ReportSource.combine(sources));
+        sender.getActivations()
+                .onReport(() -> components.getComponents().stream().anyMatch(Component::runsCandidate));
         sources.forEach((name, source) -> {
             if (!source.attribution().getAmbiguous()) {
                 components
@@ -270,6 +274,7 @@ public final class Agent {
         AgentState state = components.getMainSupervisor().getState();
         if (state.hasSiteId()) {
             collector.setSite(new SpoolBlock.Site(state.getSiteId(), state.getSiteName(), state.getCohortId() + 1));
+            sender.getActivations().setCohort(state.getCohortId() + 1);
         }
         // A directive can register a component without changing its status.
         sender.setStatus(components.createPublishedStatus());
@@ -301,6 +306,9 @@ public final class Agent {
 
         @Override
         public void onDirectiveUpdate(DirectiveUpdate update) {
+            if (update.getCapabilitiesList().contains(Capability.CAPABILITY_ACTIVATIONS)) {
+                sender.getActivations().markSupported();
+            }
             components.onDirectiveUpdate(update);
             applyDirective();
         }
@@ -361,6 +369,13 @@ public final class Agent {
         @Override
         public void onModelChanged(boolean granted) {
             collector.setModel(getRunningSource(), granted);
+        }
+
+        @Override
+        public void onModelRunning(String component, long modelId) {
+            if (components.isRegistered(component)) {
+                sender.getActivations().setRunningModel(component, modelId);
+            }
         }
 
         @Override

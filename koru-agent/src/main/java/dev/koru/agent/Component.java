@@ -36,6 +36,9 @@ final class Component {
         /** {@code granted} is false for a revert. */
         void onModelChanged(boolean granted);
 
+        /** The status is about to name {@code modelId}, which is 0 if no model runs. */
+        void onModelRunning(String component, long modelId);
+
         void onSignal(Summary.Builder signal);
 
         void onHolds(String component, List<Hold> holds);
@@ -75,6 +78,11 @@ final class Component {
     /** Returns the last status that the cluster may know. It confirms nothing that a power loss could undo. */
     RobotStatus getPublishedStatus() {
         return publishedStatus;
+    }
+
+    boolean runsCandidate() {
+        return publishedStatus.getRunningModelId() != 0
+                && publishedStatus.getRunningModelId() != publishedStatus.getKnownGoodModelId();
     }
 
     /** Returns empty unless a directive has named the known-good model. */
@@ -161,12 +169,15 @@ final class Component {
         public void onModelChanged(@Nullable String digest, boolean granted, boolean betweenReports) {
             attributor.setRunningModel(digest, betweenReports, eventLoop.getTimeMillis());
             listener.onModelChanged(granted);
+            if (!betweenReports) {
+                listener.onModelRunning(name, attributor.getRunningSource().modelId());
+            }
         }
 
         @Override
         public void onSignal(Summary.Builder signal) {
             // The main component saves and repeats the undelivered signals of all.
-            listener.onSignal(signal.hasOrigin() ? signal : signal.setComponent(name));
+            listener.onSignal(signal.hasOrigin() ? signal : attributor.attributeSignal(signal.setComponent(name)));
         }
 
         @Override

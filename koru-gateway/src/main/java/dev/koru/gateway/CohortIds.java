@@ -1,6 +1,7 @@
 package dev.koru.gateway;
 
 import dev.koru.protocol.StableIds;
+import dev.koru.protocol.wire.ActivationLog;
 import dev.koru.protocol.wire.FleetTable;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,6 +25,15 @@ final class CohortIds {
             stableIds[id] = StableIds.getStableCohortId(fleet, id);
             idsByStableId.put(stableIds[id], id);
         }
+    }
+
+    /** Returns {@code log} with cohort numbers of this view instead of stable ones. */
+    ActivationLog resolveCohorts(ActivationLog log) {
+        ActivationLog.Builder resolved = log.toBuilder();
+        for (ActivationLog.Period.Builder period : resolved.getPeriodsBuilderList()) {
+            period.setCohortNumber(idsByStableId.getOrDefault(period.getCohortNumber() - 1, -1) + 1);
+        }
+        return resolved.build();
     }
 
     /**

@@ -8,6 +8,7 @@ import dev.koru.protocol.report.FrameDecoder;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.ActivationCounts;
+import dev.koru.protocol.wire.ActivationLog;
 import dev.koru.protocol.wire.ComponentModel;
 import dev.koru.protocol.wire.IncidentCounter;
 import dev.koru.protocol.wire.MetricDebounce;
@@ -73,7 +74,14 @@ final class CounterForwarder implements FrameDecoder.CohortResolver {
                 }
             }
         }
-        return frame;
+        ActivationLog log = frame.getStatus().getActivationLog();
+        if (log.getPeriodsCount() == 0) {
+            return frame;
+        }
+        ReportFrame.Builder resolved = frame.toBuilder();
+        resolved.getStatusBuilder()
+                .setActivationLog(shard.getView().getCohortIds().resolveCohorts(log));
+        return resolved.build();
     }
 
     /** Forwards the counters that a standby connection has brought. The robot's active gateway counts it in the gauges. */
@@ -158,7 +166,8 @@ final class CounterForwarder implements FrameDecoder.CohortResolver {
 
     /** Below feature level 7, the partitions read only the summaries' own counts and model ids. */
     private static ReportFrame removeUnsupportedFields(ReportFrame frame) {
-        if (frame.getSummariesList().stream()
+        if (!frame.getStatus().hasActivationLog()
+                && frame.getSummariesList().stream()
                         .noneMatch(summary -> summary.hasActivationCounts()
                                 || summary.hasAttribution()
                                 || !summary.getComponent().isEmpty())
@@ -171,6 +180,9 @@ final class CounterForwarder implements FrameDecoder.CohortResolver {
                         && summary.getComponent().isEmpty())
                 .forEach(summary -> supported.addSummaries(
                         summary.toBuilder().clearActivationCounts().clearAttribution()));
+        if (frame.hasStatus()) {
+            supported.getStatusBuilder().clearActivationLog();
+        }
         supported.getBlocksBuilderList().forEach(ReportBlock.Builder::clearAttribution);
         return supported.build();
     }

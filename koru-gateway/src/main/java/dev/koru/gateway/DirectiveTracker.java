@@ -21,6 +21,7 @@ final class DirectiveTracker {
 
     private final boolean obeysOrders;
     private final boolean hasComponents;
+    private final boolean hasActivations;
 
     /** The orders that either side has sent. Every directive repeats their settlement, since a robot can reject a stamp. */
     private final List<Long> orderIds = new ArrayList<>();
@@ -38,6 +39,7 @@ final class DirectiveTracker {
         obeysOrders = hello.getObeysRevertOrders();
         addressListId = hello.getAddressListId();
         hasComponents = supportsComponents(hello);
+        hasActivations = hello.getCapabilitiesList().contains(Capability.CAPABILITY_ACTIVATIONS);
         sentState = view.getCombinedState(robot.cohortId(), hasComponents);
         previousState = sentState;
     }
@@ -112,6 +114,10 @@ final class DirectiveTracker {
                 DirectiveUpdate.newBuilder().setDirective(SentRevocations.omitSent(directive, sentDirective));
         sentDirective = directive;
         sentState = getState(view, robot);
+        if (hasActivations
+                && FeatureLevels.supportsActivationCounts(view.getClusterView().settings())) {
+            update.addCapabilities(Capability.CAPABILITY_ACTIVATIONS);
+        }
         if (hasComponents
                 && FeatureLevels.supportsComponents(view.getClusterView().settings())) {
             update.addCapabilities(Capability.CAPABILITY_COMPONENTS);

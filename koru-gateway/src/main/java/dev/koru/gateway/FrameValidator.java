@@ -51,7 +51,7 @@ final class FrameValidator {
         checkRange("component count", status.getComponentStatusesCount(), RobotLimits.MAX_COMPONENTS - 1);
         checkRange(
                 "status size",
-                status.getSerializedSize(),
+                status.getSerializedSize() - status.getActivationLog().getSerializedSize(),
                 MAX_STATUS_BYTES * (1L + status.getComponentStatusesCount()));
         status.getComponentStatusesMap().forEach((component, componentStatus) -> {
             if (!Components.isValidName(component) || componentStatus.getComponentStatusesCount() > 0) {
@@ -59,6 +59,7 @@ final class FrameValidator {
             }
             validateStatus(componentStatus);
         });
+        ActivationLimits.validateLog(status.getActivationLog());
         checkRange("cause size", status.getCauseBytes().size(), RobotLimits.MAX_CAUSE_BYTES);
         checkRange("agent_version size", status.getAgentVersionBytes().size(), RobotLimits.MAX_AGENT_VERSION_BYTES);
     }

@@ -8,6 +8,7 @@ import dev.koru.agent.storage.StateStorage;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.Stamps;
+import dev.koru.protocol.wire.ActivationLog;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.DirectiveUpdate;
@@ -182,6 +183,15 @@ final class FencingState {
                 .setSignalTime(ClockReading.newBuilder().setClockMillis(nowMillis))
                 .clearUndeliveredSignals()
                 .addAllUndeliveredSignals(keepNewest(signals, MAX_FAILURES)));
+    }
+
+    void recordActivationLog(ActivationLog log, long nowMillis) {
+        AgentState.Builder next = state.toBuilder().clearActivationLog().clearActivationTime();
+        if (log.getPeriodsCount() > 0) {
+            next.setActivationLog(log)
+                    .setActivationTime(ClockReading.newBuilder().setClockMillis(nowMillis));
+        }
+        updateState(next);
     }
 
     void recordStoredFallback(Directive directive, String digest) {

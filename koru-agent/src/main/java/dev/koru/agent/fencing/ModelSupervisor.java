@@ -9,6 +9,7 @@ import dev.koru.agent.storage.AgentState;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.Acknowledgement;
+import dev.koru.protocol.wire.ActivationLog;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.Grant;
@@ -132,6 +133,10 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
     public void recordUndeliveredSignals(List<Summary> signals) {
         state.recordUndeliveredSignals(signals, eventLoop.getTimeMillis());
+    }
+
+    public void recordActivationLog(ActivationLog log) {
+        state.recordActivationLog(log, eventLoop.getTimeMillis());
     }
 
     public DesiredState getDesiredState() {

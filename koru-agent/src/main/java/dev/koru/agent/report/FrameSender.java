@@ -78,6 +78,7 @@ public final class FrameSender {
     private final TokenBucket frameLimiter;
     private final TokenBucket summaryLimiter;
     private final BlockPacer pacer;
+    private final ActivationRecorder activations;
     private final DeadlineTimer flushTimer;
     private final HoldQueue holds = new HoldQueue();
     private final List<QueuedSummary> summaries = new ArrayList<>(2);
@@ -110,6 +111,7 @@ public final class FrameSender {
                 RobotLimits.MAX_SUMMARIES_PER_SECOND / 2.0,
                 RobotLimits.MAX_UNACKNOWLEDGED_SUMMARIES / 2.0,
                 startMillis);
+        activations = new ActivationRecorder(eventLoop);
         pacer = new BlockPacer(random, startMillis);
         flushTimer = new DeadlineTimer(eventLoop, this::flush);
     }
@@ -126,6 +128,10 @@ public final class FrameSender {
                 .toList());
     }
 
+    public ActivationRecorder getActivations() {
+        return activations;
+    }
+
     /** Sends everything that is unacknowledged again. */
     public void onConnected() {
         connected = true;
@@ -134,6 +140,7 @@ public final class FrameSender {
         sentSummaryCount = 0;
         statusSent = false;
         pingAnswered = false;
+        activations.onConnected();
         long nowMillis = eventLoop.getTimeMillis();
         encoder = new FrameEncoder(nowMillis);
         summaries
@@ -171,7 +178,12 @@ public final class FrameSender {
         }
         while (!summaries.isEmpty()
                 && summaries.get(0).summary().getSequence() <= acknowledgement.getSummarySequence()) {
+            QueuedSummary stored = summaries.get(0);
             removeSummary(0);
+            // These two are older than their frames.
+            if (!stored.summary().hasOrigin() && !ActivationLimits.endsActivation(stored.summary())) {
+                activations.onSummaryStored(stored.summary().getSequence(), stored.endMillis());
+            }
         }
         acknowledgement.getRangesList().forEach(spool::acknowledgeRange);
         lastContactMillis = eventLoop.getTimeMillis();
@@ -301,6 +313,7 @@ public final class FrameSender {
             if (!statusSent) {
                 statusSent = true;
                 frame.setStatus(status.toBuilder().mergeFrom(installation).setSequence(statusSequence));
+                activations.completeStatus(frame.getStatusBuilder(), lastSummarySequence + 1);
             }
             holds.moveHoldsTo(frame, nowMillis);
             lastNonce = Math.max(lastNonce + 1, (nowMillis - startMillis) << NONCE_COUNTER_BITS);

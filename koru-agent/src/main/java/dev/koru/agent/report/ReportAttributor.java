@@ -4,6 +4,7 @@ import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.Attribution;
 import dev.koru.protocol.wire.DesiredState;
+import dev.koru.protocol.wire.Summary;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +97,14 @@ public final class ReportAttributor {
         return namedSwitchMillis != null && spansSwitch(context, namedSwitchMillis)
                 ? createAmbiguousSource(ModelDigests.toModelId(digest))
                 : createSource(ModelDigests.toModelId(digest));
+    }
+
+    /** Names the rollout in the signal of an unpromoted candidate's failure, so that it counts as a critical event without a clock. */
+    public Summary.Builder attributeSignal(Summary.Builder signal) {
+        Attribution attribution = createSource(signal.getModelId()).attribution();
+        return attribution.getCandidateRolloutId() != 0 && attribution.getCandidateRolloutId() == signal.getRolloutId()
+                ? signal.setAttribution(attribution)
+                : signal;
     }
 
     private boolean isCandidate(String digest) {

@@ -8,6 +8,7 @@ import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -80,7 +81,7 @@ public final class DiskStorage implements AgentStorage {
         SpoolFile.Content spool = spoolFile.readBlocks(record -> getEndTime(record, epochOffsetMillis), maxSpoolBytes);
         boolean hadContact = addressFile.readRecords().isPresent()
                 || spool.blocks().stream().anyMatch(block -> !block.site().equals(SpoolBlock.Site.UNKNOWN));
-        initialState = readState(hadContact).map(state -> convertSignalTime(state, epochOffsetMillis));
+        initialState = readState(hadContact).map(state -> convertTimes(state, epochOffsetMillis));
         if (!spool.readError()) {
             initialBlocks = Optional.of(convertBlocks(spool, epochOffsetMillis));
         }
@@ -104,10 +105,8 @@ public final class DiskStorage implements AgentStorage {
     @Override
     public void saveState(AgentState state, Runnable onDurable) {
         AgentState.Builder saved = state.toBuilder();
-        if (state.hasSignalTime()) {
-            saved.getSignalTimeBuilder()
-                    .setClockId(clockId)
-                    .setEpochMillis(state.getSignalTime().getClockMillis() + getEpochOffsetMillis());
+        for (ClockReading.Builder time : listClockReadings(saved)) {
+            time.setClockId(clockId).setEpochMillis(time.getClockMillis() + getEpochOffsetMillis());
         }
         stateWriter.replaceRecords(List.of(saved.build()), onDurable);
     }
@@ -197,14 +196,26 @@ public final class DiskStorage implements AgentStorage {
         return !clockId.isEmpty() && clockId.equals(savedClockId);
     }
 
-    private AgentState convertSignalTime(AgentState state, long epochOffsetMillis) {
-        ClockReading time = state.getSignalTime();
-        if (!state.hasSignalTime() || isCurrentClock(time.getClockId())) {
-            return state;
+    private AgentState convertTimes(AgentState state, long epochOffsetMillis) {
+        AgentState.Builder converted = state.toBuilder();
+        for (ClockReading.Builder time : listClockReadings(converted)) {
+            if (!isCurrentClock(time.getClockId())) {
+                long clockMillis = time.getEpochMillis() - epochOffsetMillis;
+                time.clear().setClockMillis(clockMillis).setConverted(true);
+            }
         }
-        return state.toBuilder()
-                .setSignalTime(ClockReading.newBuilder().setClockMillis(time.getEpochMillis() - epochOffsetMillis))
-                .build();
+        return converted.build();
+    }
+
+    private static List<ClockReading.Builder> listClockReadings(AgentState.Builder state) {
+        List<ClockReading.Builder> times = new ArrayList<>();
+        if (state.hasSignalTime()) {
+            times.add(state.getSignalTimeBuilder());
+        }
+        if (state.hasActivationTime()) {
+            times.add(state.getActivationTimeBuilder());
+        }
+        return times;
     }
 
     private long getEndTime(SpoolRecord record, long epochOffsetMillis) {

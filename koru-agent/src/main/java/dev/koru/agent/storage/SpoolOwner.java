@@ -55,9 +55,11 @@ public final class SpoolOwner {
     private static void dropSignals(Disk disk) throws IOException {
         StateFile file = new StateFile(disk);
         AgentState state = file.readState(false).orElse(AgentState.getDefaultInstance());
-        if (state.getUndeliveredSignalsCount() > 0) {
-            file.replaceRecords(
-                    List.of(state.toBuilder().clearUndeliveredSignals().build()));
+        if (state.getUndeliveredSignalsCount() > 0 || state.hasActivationLog()) {
+            file.replaceRecords(List.of(state.toBuilder()
+                    .clearUndeliveredSignals()
+                    .clearActivationLog()
+                    .build()));
         }
     }
 

@@ -320,7 +320,7 @@ final class ReportApplier {
 
     private void storeBlock(int row, EncodedBlock block, BlockTotals totals) {
         boolean late = block.ageMillis() > getMaxTimelyAge(row);
-        if (!block.isGap()) {
+        if (!block.isGap() && !state.robots.hasActivationLog(slots[row])) {
             recordModel(row, block, totals, late);
         }
         int streamIndex = findStreamIndex(row);

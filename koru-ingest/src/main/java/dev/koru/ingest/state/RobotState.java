@@ -54,6 +54,9 @@ final class RobotState {
     /** The scored range of a boot whose summaries have carried no evidence so far. No report has this sequence number. */
     static final RangeSet.Range SIGNAL_RANGE = new RangeSet.Range(0, 0);
 
+    /** The last frame of one boot, on the log clock. */
+    record Contact(long clockMillis, long summarySequence) {}
+
     final String name;
     int slot = RobotRows.NO_SLOT;
     int id = NO_ID;
@@ -139,8 +142,15 @@ final class RobotState {
                 : componentTimelines.getOrDefault(component, ModelTimeline.EMPTY);
     }
 
-    /** {@code component} must not be "main". */
-    void setComponentTimeline(String component, ModelTimeline newTimeline) {
+    void editTimeline(String component, Consumer<ModelRuns> edit) {
+        if (component.equals(Components.MAIN)) {
+            editTimeline(edit);
+        } else {
+            setComponentTimeline(component, getTimeline(component).withRuns(edit));
+        }
+    }
+
+    private void setComponentTimeline(String component, ModelTimeline newTimeline) {
         if (componentTimelines.isEmpty()) {
             componentTimelines = new TreeMap<>();
         }
@@ -336,6 +346,15 @@ final class RobotState {
             }
         }
         return Optional.empty();
+    }
+
+    /** Returns empty if the boot has sent no frame to this partition, or has been archived. */
+    Optional<Contact> findLastContact(long bootId) {
+        saveCurrentBoot();
+        return boots.stream()
+                .filter(boot -> boot.id == bootId && boot.firstSeenMillis != Long.MAX_VALUE)
+                .map(boot -> new Contact(boot.lastSeenMillis, boot.summarySequence))
+                .findFirst();
     }
 
     boolean hasOnlySignals(long bootId) {

@@ -4,6 +4,7 @@ import dev.koru.ingest.migration.PartitionFeature;
 import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.ingest.proto.RobotSnapshot;
 import dev.koru.protocol.wire.CohortDeparture;
+import dev.koru.protocol.wire.RobotStatus;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -40,6 +41,7 @@ final class RobotTable {
     private List<RobotState> identifiedRobots = List.of();
     private RobotGroups groups = new RobotGroups(List.of());
     private final BitSet slotsWithOtherSites = new BitSet();
+    private final BitSet slotsWithActivationLogs = new BitSet();
     private final Map<Long, RobotState> robotsByAdoptedBoot = new HashMap<>();
 
     RobotTable(RobotRows rows, Predicate<PartitionFeature> features) {
@@ -56,6 +58,7 @@ final class RobotTable {
         RobotState robot = findOrAddRobot(saved.getName());
         allocateSlot(robot);
         robot.restoreSnapshot(saved);
+        refreshActivationLogFlag(robot);
         robot.adoptedBootIds.forEach(bootId -> robotsByAdoptedBoot.put(bootId, robot));
         storeSnapshot(robot.slot, saved);
         changedSlots.clear(robot.slot);
@@ -136,6 +139,17 @@ final class RobotTable {
 
     long getLastMoveEpochMillis() {
         return lastMoveEpochMillis;
+    }
+
+    /** Returns whether the robot's agent reports its own timeline. It does not load the robot's state into the CPU cache. */
+    boolean hasActivationLog(int slot) {
+        return slotsWithActivationLogs.get(slot);
+    }
+
+    /** Call it after each change of the robot's status. */
+    void refreshActivationLogFlag(RobotState robot) {
+        RobotStatus status = robot.getStatus();
+        slotsWithActivationLogs.set(robot.slot, status != null && status.hasActivationLog());
     }
 
     RobotGroups getGroups() {
@@ -224,6 +238,7 @@ final class RobotTable {
     void releaseRobot(RobotState robot) {
         if (robot.slot != RobotRows.NO_SLOT) {
             getRobotForChange(robot.slot).forgetPresence();
+            refreshActivationLogFlag(robot);
         }
         robot.cohortId = RobotState.NO_COHORT;
     }

@@ -12,6 +12,7 @@ import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.report.SummaryBatchWriter;
 import dev.koru.protocol.report.SummaryColumn;
 import dev.koru.protocol.wire.ActivationCounts;
+import dev.koru.protocol.wire.ActivationLog;
 import dev.koru.protocol.wire.Attribution;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.RobotStatus;
@@ -225,17 +226,12 @@ final class SummaryApplier {
                         robot.cohortId,
                         state.supports(PartitionFeature.OVERTAKEN_STATUSES)));
             }
-            ComponentTimelines.addStatus(
-                    state,
-                    robot,
-                    bootId,
-                    change.getStatus(),
-                    getArrivalMillis(row) - Integer.toUnsignedLong(change.getStatusDelayMillis()));
-            boot.status = change.getStatus();
+            boot.status = recordActivations(robot, bootId, change, getArrivalMillis(row));
         }
         if (isLatestFrame) {
             robot.setCurrentBoot(boot, state.clockMillis);
         }
+        state.robots.refreshActivationLogFlag(robot);
         if (!state.supports(PartitionFeature.TIMELINE_RUNS)
                 && isLatestFrame
                 && change.hasStatus()
@@ -246,6 +242,21 @@ final class SummaryApplier {
                     robot.getTimeline().withChanges(changes -> ChangeListTimelines.addStatus(changes, status)));
         }
         return boot;
+    }
+
+    /** Returns the status to keep. */
+    private RobotStatus recordActivations(
+            RobotState robot, long bootId, SummaryBatch.ConnectionChange change, long arrivalMillis) {
+        RobotStatus status = change.getStatus();
+        long sendMillis = arrivalMillis - Integer.toUnsignedLong(change.getStatusDelayMillis());
+        ActivationTimelines.addComponentStatuses(state, robot, bootId, status, sendMillis);
+        if (status.getActivationLog().getPeriodsCount() == 0) {
+            return status;
+        }
+        ActivationTimelines.addLog(state, robot, status.getActivationLog(), sendMillis);
+        return status.toBuilder()
+                .setActivationLog(ActivationLog.getDefaultInstance())
+                .build();
     }
 
     private void recordEndOfSilence(RobotState robot, RobotStatus status, long arrivalMillis) {

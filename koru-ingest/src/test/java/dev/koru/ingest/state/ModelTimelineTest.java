@@ -13,6 +13,7 @@ import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.proto.RobotSnapshot;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.ReportCodec;
+import dev.koru.protocol.wire.ActivationLog;
 import dev.koru.protocol.wire.CriticalMetric;
 import dev.koru.protocol.wire.IncidentContext;
 import dev.koru.protocol.wire.IncidentKeyQuery;
@@ -210,22 +211,14 @@ class ModelTimelineTest {
 
     /** The robot ran the candidate until second 90, and its disk has lost those reports. */
     @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void candidateThatRanOfflineLastsUntilItsRestartAlthoughItsReportsAreLost() {
         sendCanaryStatus(10, false);
         partition.clockMillis = 92_000;
 
-        partition.applySummaries(
-                1,
-                TestFleet.createSummaryFrame(0, 1, 0)
-                        .setBootId(9)
-                        .setStatus(RobotStatus.newBuilder()
-                                .setSequence(1)
-                                .setRunningModelId(GOOD)
-                                .setKnownGoodModelId(GOOD)));
+        sendLogOfNextBoot(createPeriod(CANDIDATE, 10, 70));
 
-        assertThat(listChanges()).hasSize(3).contains(tuple(10L, CANDIDATE));
-        assertAll(() -> assertThat(findIncidentModelId(60_000)).isEqualTo(CANDIDATE));
+        assertThat(listChanges()).containsExactly(tuple(0L, GOOD), tuple(10L, CANDIDATE), tuple(71L, GOOD));
+        assertThat(findIncidentModelId(60_000)).isEqualTo(CANDIDATE);
     }
 
     /** No status has the candidate, and its reports arrive last. */
@@ -346,18 +339,23 @@ class ModelTimelineTest {
         assertThat(listChanges()).containsExactly(tuple(0L, GOOD));
     }
 
-    /** The robot left the candidate at second 250, and its wall clock stepped forward by 100 s before its next boot. */
-    @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void changeWithoutAConnectionKeepsItsTimeDespiteAStepOfTheWallClock() {
-        partition.clockMillis = 100_000;
-        sendStatus(CANDIDATE, 0);
+    /** The robot left the candidate at second 250, and its wall clock stepped by 100 s before its next boot. */
+    @ParameterizedTest
+    @ValueSource(ints = {150, 350})
+    void changeWithoutAConnectionKeepsItsTimeDespiteAStepOfTheWallClock(int misdatedSecond) throws IOException {
+        sendCanaryStatus(100, false);
         partition.clockMillis = 400_000;
+        // The last acknowledged summary ended at second 99.
+        ActivationLog.Contact.Builder contact =
+                ActivationLog.Contact.newBuilder().setBootId(TestFleet.BOOT_ID).setSummarySequence(statusSequence - 1);
 
-        sendEarlierBootReports(GOOD, 250, 150, 170);
+        sendLogOfNextBoot(
+                createPeriod(CANDIDATE, misdatedSecond - 150, misdatedSecond).setContact(contact.setDelayMillis(1000)),
+                createPeriod(GOOD, misdatedSecond, misdatedSecond + 20).setContact(contact.setDelayMillis(151_000)));
+        partition.restartFromSnapshot();
+        sendEarlierBootReports(GOOD, 250, misdatedSecond, misdatedSecond + 20);
 
-        List<Tuple> changes = listChanges();
-        assertAll(() -> assertThat(changes).endsWith(tuple(250L, GOOD)));
+        assertThat(listChanges()).endsWith(tuple(100L, CANDIDATE), tuple(250L, GOOD));
     }
 
     @Test
@@ -625,6 +623,27 @@ class ModelTimelineTest {
                         .setStatus(RobotStatus.newBuilder()
                                 .setSequence(statusSequence)
                                 .setRunningModelId(modelId)));
+    }
+
+    private ActivationLog.Period.Builder createPeriod(long modelId, int firstSecond, int lastSecond) {
+        return ActivationLog.Period.newBuilder()
+                .setModelId(modelId)
+                .setAgeMillis(partition.clockMillis - 1000L * firstSecond)
+                .setDurationMillis(1000L * (lastSecond - firstSecond));
+    }
+
+    private void sendLogOfNextBoot(ActivationLog.Period.Builder... periods) {
+        ActivationLog.Builder log = ActivationLog.newBuilder();
+        List.of(periods).forEach(log::addPeriods);
+        partition.applySummaries(
+                1,
+                TestFleet.createSummaryFrame(0, 1, 0)
+                        .setBootId(9)
+                        .setStatus(RobotStatus.newBuilder()
+                                .setSequence(1)
+                                .setRunningModelId(GOOD)
+                                .setKnownGoodModelId(GOOD)
+                                .setActivationLog(log)));
     }
 
     private void sendStatusAt(int clockMillis, long modelId, long knownGoodModelId) {

@@ -5,6 +5,7 @@ import static dev.koru.protocol.report.HealthReport.checkRange;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.Components;
 import dev.koru.protocol.wire.ActivationCounts;
+import dev.koru.protocol.wire.ActivationLog;
 import dev.koru.protocol.wire.Attribution;
 import dev.koru.protocol.wire.IncidentCounter;
 import dev.koru.protocol.wire.Summary;
@@ -12,6 +13,8 @@ import dev.koru.protocol.wire.Summary;
 /** The bounds of {@link ActivationCounts}. An agent begins a new activation before it exceeds one. */
 public final class ActivationLimits {
     public static final int MAX_EVENT_COUNT = 1 << 30;
+    public static final int MAX_PERIOD_COUNT = 32;
+    private static final long MAX_AGE_MILLIS = 1L << 48;
     private static final int MAX_COUNTER_COUNT = BuiltInMetrics.FIRST_CUSTOM_ID + MetricNames.MAX_COUNT;
     private static final long MAX_REPORT_COUNT = 1L << 40;
     private static final long MAX_SEQUENCE = 1L << 48;
@@ -75,6 +78,20 @@ public final class ActivationLimits {
                         "component_models has '" + name + "' after '" + previousName + "', expected ascending names");
             }
             previousName = name;
+        }
+    }
+
+    /** Throws {@link IllegalArgumentException} if {@code log} is invalid. */
+    public static void validateLog(ActivationLog log) {
+        checkRange("the number of periods", log.getPeriodsCount(), MAX_PERIOD_COUNT);
+        checkRange("activation_log size", log.getSerializedSize(), 2L * MAX_PART_BYTES * log.getPeriodsCount());
+        for (ActivationLog.Period period : log.getPeriodsList()) {
+            checkRange("a period's age_millis", period.getAgeMillis(), MAX_AGE_MILLIS);
+            checkRange("a period's duration_millis", period.getDurationMillis(), period.getAgeMillis());
+            checkRange(
+                    "the magnitude of a contact's delay_millis",
+                    Math.abs(period.getContact().getDelayMillis()),
+                    MAX_AGE_MILLIS);
         }
     }
 

@@ -98,7 +98,8 @@ public final class SummaryBatchWriter extends BatchWriter {
                 Attribution.newBuilder()
                         .addComponentModels(ComponentModel.newBuilder()
                                 .setComponent(summary.getComponent())
-                                .setModelId(summary.getModelId()))
+                                .setModelId(summary.getModelId())
+                                .setAttribution(summary.getAttribution()))
                         .build());
     }
 

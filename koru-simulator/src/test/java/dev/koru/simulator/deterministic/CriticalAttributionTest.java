@@ -11,13 +11,16 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Critical events count by what the agent knew about their model. */
 class CriticalAttributionTest extends LargeFleetFixture {
     private static final HealthReport SAFETY_STOP = new HealthReport(0, true, 0, 1, 0, 0, 0);
     private static final String SWITCH_MESSAGE = "while robots switched models";
 
-    private final VirtualModel model = startHeldRollout(List.of(new RolloutSpec.CriticalEvent("safety_stop", 1)));
+    private final VirtualModel model = startHeldRollout(
+            List.of(new RolloutSpec.CriticalEvent("safety_stop", 1), new RolloutSpec.CriticalEvent("crash", 1)));
     private final VirtualRobot canary = fleet.listRobots().stream()
             .filter(robot -> robot.isRunning(model.getDigest()))
             .findFirst()
@@ -46,11 +49,16 @@ class CriticalAttributionTest extends LargeFleetFixture {
         assertThat(listPages()).hasSize(2);
     }
 
-    @Test
-    void spooledEventCountsAlthoughTheWallClockDatesItAfterThePromotion() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void spooledEventCountsAlthoughTheWallClockDatesItAfterThePromotion(boolean crash) {
         canary.getRobot().setLinkUp(false);
         simulation.runFor(Duration.ofSeconds(20));
-        canary.getRobot().submitReport(SAFETY_STOP);
+        if (crash) {
+            canary.getRobot().crashControlProcess();
+        } else {
+            canary.getRobot().submitReport(SAFETY_STOP);
+        }
         simulation.runFor(Duration.ofSeconds(5));
         canary.crash(true);
         operator.promoteActiveRollout();

@@ -1,77 +1,84 @@
 package dev.koru.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
-import dev.koru.api.fleet.InventoryImport;
-import dev.koru.api.fleet.InventoryRow;
-import dev.koru.api.report.SplitRequest;
+import dev.koru.api.robot.RobotTimeline.ModelStart;
 import dev.koru.api.robot.TimelineQuery;
-import dev.koru.simulator.history.ExactTimelines;
-import dev.koru.simulator.history.Interval;
 import dev.koru.testkit.Simulation;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class OfflineTimelineTest {
-    private final Simulation simulation = new Simulation(1);
-    private RunningFleet fleet;
-    private VirtualRobot canary;
+/** The agent's own record dates what a robot ran without a connection. */
+class OfflineTimelineTest extends LargeFleetFixture {
+    private final VirtualModel model = startHeldRollout(List.of());
+    private final List<VirtualRobot> canaries = fleet.listRobots().stream()
+            .filter(robot -> robot.isRunning(model.getDigest()))
+            .limit(2)
+            .toList();
 
-    @BeforeEach
-    void letTheLeaseOfAnOfflineCanaryEnd() throws IOException {
-        fleet = RunningFleet.start(simulation);
-        String digest = fleet.operator().startRollout(false).getDigest();
-        simulation.runFor(Duration.ofSeconds(10));
-        canary = fleet.robots().stream()
-                .filter(robot -> robot.isRunning(digest))
+    OfflineTimelineTest() throws IOException {}
+
+    @Test
+    void changeKeepsItsTimeAlthoughTheWallClockStepsAcrossAReboot() {
+        canaries.forEach(canary -> canary.getRobot().setLinkUp(false));
+        simulation.runUntil(() -> !canaries.get(0).isRunning(model.getDigest()), Duration.ofMinutes(3));
+        Instant leaseEndTime = getTime();
+        simulation.runFor(Duration.ofMinutes(2));
+
+        for (int index = 0; index < canaries.size(); index++) {
+            VirtualRobot canary = canaries.get(index);
+            canary.crash(true);
+            canary.getMachine().reboot();
+            canary.getMachine().setWallClockOffset(Duration.ofSeconds(index == 0 ? 60 : -60));
+            restartRobot(canary);
+        }
+        simulation.runFor(Duration.ofMinutes(1));
+
+        assertThat(canaries)
+                .allSatisfy(canary ->
+                        assertThat(findEndOfCandidate(canary)).isCloseTo(leaseEndTime, within(5, ChronoUnit.SECONDS)));
+    }
+
+    @Test
+    void candidateLastsUntilItsAgentEndsAlthoughItsReportsAreLost() throws IOException {
+        VirtualRobot canary = canaries.get(0);
+        canary.getRobot().setLinkUp(false);
+        simulation.runFor(Duration.ofSeconds(60));
+        canary.crash(true);
+        Instant crashTime = getTime();
+        canary.getMachine().getDisk().getRoot().delete("spool");
+        simulation.runFor(Duration.ofSeconds(60));
+
+        restartRobot(canary);
+        simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(findEndOfCandidate(canary)).isCloseTo(crashTime, within(6, ChronoUnit.SECONDS));
+    }
+
+    private static void restartRobot(VirtualRobot robot) {
+        robot.start();
+        robot.getRobot().setLinkUp(true);
+    }
+
+    private Instant getTime() {
+        return Simulation.START_TIME.plusMillis(simulation.getTimeMillis());
+    }
+
+    private Instant findEndOfCandidate(VirtualRobot robot) {
+        return client
+                .call(api -> api.robots()
+                        .getTimeline(new TimelineQuery(robot.getMachine().getName())))
+                .changes()
+                .stream()
+                .dropWhile(change -> !model.getDigest().equals(change.digest()))
+                .filter(change -> !model.getDigest().equals(change.digest()))
+                .map(ModelStart::time)
                 .findFirst()
                 .orElseThrow();
-        canary.getRobot().setLinkUp(false);
-        simulation.runFor(Duration.ofSeconds(160));
-        assertThat(canary.isRunning(digest)).isFalse();
-    }
-
-    @Test
-    void datesTheEndOfALeaseByTheSpooledReports() {
-        assertExactTimelineAfterReconnection();
-    }
-
-    /** The spooled reports go to the partition that now has the former site, and that never had the robot. */
-    @Test
-    void datesItAlsoAfterAMoveAndASplit() {
-        InventoryImport move = new InventoryImport(
-                List.of(new InventoryRow(canary.getMachine().getName(), "site-2", "r1", "pick")), false, true);
-        fleet.client().mutate((api, context) -> api.fleet().importInventory(context, move));
-        for (int round = 0; round < 2; round++) {
-            simulation.runFor(Duration.ofSeconds(10));
-            int partitionCount = fleet.client()
-                    .call(api -> api.cluster().getStatus())
-                    .partitions()
-                    .size();
-            fleet.client()
-                    .mutate((api, context) ->
-                            api.reports().splitPartitions(context, new SplitRequest(2 * partitionCount)));
-        }
-        simulation.runFor(Duration.ofSeconds(10));
-
-        assertExactTimelineAfterReconnection();
-    }
-
-    private void assertExactTimelineAfterReconnection() {
-        canary.getRobot().setLinkUp(true);
-        simulation.runFor(Duration.ofSeconds(40));
-
-        TimelineQuery query = new TimelineQuery(canary.getMachine().getName());
-        assertThat(ExactTimelines.findMismatches(
-                        canary.getRobot().getHistory(),
-                        fleet.client()
-                                .call(api -> api.robots().getTimeline(query))
-                                .changes(),
-                        Simulation.START_TIME,
-                        new Interval(0, simulation.getTimeMillis())))
-                .isEmpty();
     }
 }
