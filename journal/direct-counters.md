@@ -93,5 +93,5 @@ Keeping each robot's unstored counters beside its stored ones, instead of in a h
 
 | Gap | What it needs |
 |---|---|
-| Crashes | The crash rule reads gauges of failed robots, which only partitions keep. The gateways' gauges could carry them |
+| A crash as a critical event | The gateways' gauges list the unstored crashes, which suffices for the crash rule. A gauge is up to 1 s old, so it can repeat a crash that has just been stored, and a count of two would roll back on one. An exact count needs a counter that the partition publishes |
 | A flood of 1,000,000 robots | Each copy of a counter costs the gate's thread about 2 µs, mostly in cache misses (inferred). The gateways' window bounds their copies, but the partitions' 500,000 a second would fill the thread. They could publish the events inside a burst once a second |

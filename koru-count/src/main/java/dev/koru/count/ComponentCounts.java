@@ -73,14 +73,18 @@ public final class ComponentCounts {
         }
     }
 
-    /** See {@link FleetCounts#setGatewayGauges}. */
-    public void setGatewayGauges(String gatewayName, RobotGauges gauges) {
-        countsByComponent.forEach((component, counts) -> counts.setGatewayGauges(
-                gatewayName,
-                component.equals(Components.MAIN)
-                        ? gauges
-                        : gauges.getComponentGaugesOrDefault(component, RobotGauges.getDefaultInstance()).toBuilder()
-                                .setShardIndex(gauges.getShardIndex())
-                                .build()));
+    /** See {@link FleetCounts#setGatewayGauges}. Crashes count only on the models whose ids {@code modelFilter} accepts. */
+    public void setGatewayGauges(String gatewayName, RobotGauges gauges, LongPredicate modelFilter) {
+        countsByComponent.forEach((component, counts) -> {
+            RobotGauges own = component.equals(Components.MAIN)
+                    ? gauges
+                    : gauges.getComponentGaugesOrDefault(component, RobotGauges.getDefaultInstance());
+            RobotGauges.Builder accepted =
+                    own.toBuilder().setShardIndex(gauges.getShardIndex()).clearCrashes();
+            own.getCrashesList().stream()
+                    .filter(crashes -> modelFilter.test(crashes.getModelId()))
+                    .forEach(accepted::addCrashes);
+            counts.setGatewayGauges(gatewayName, accepted.build());
+        });
     }
 }

@@ -9,7 +9,7 @@ import java.util.function.IntPredicate;
 
 /**
  * Sums the gateways' gauges of the robots that send counters. While a partition's counts are delayed, these replace its gauges of
- * working and reporting robots, so that the events from the gateways have their working time.
+ * working and reporting robots, so that the events from the gateways have their working time. They also add the crashes that wait for it.
  */
 final class GatewayGauges {
     /** The events of a gateway that is silent for this long do not arrive either. */
@@ -68,6 +68,12 @@ final class GatewayGauges {
     }
 
     private void addGauges(RobotGauges gauges, int sign) {
+        for (RobotGauges.Crashes crashes : gauges.getCrashesList()) {
+            cohortIds.set(crashes.getCohortId());
+            fleet.getCohort(crashes.getCohortId())
+                    .reserveModel(crashes.getModelId())
+                    .addGatewayCrashes(crashes, sign);
+        }
         for (int index = 0; index < gauges.getCohortIdsCount(); index++) {
             cohortIds.set(gauges.getCohortIds(index));
             fleet.getCohort(gauges.getCohortIds(index))

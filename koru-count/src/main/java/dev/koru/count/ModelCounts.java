@@ -2,6 +2,7 @@ package dev.koru.count;
 
 import dev.koru.count.proto.CountUpdate;
 import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.wire.RobotGauges;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -55,6 +56,10 @@ public final class ModelCounts {
     // The gauges from the partition and from the gateways. robotCounts has one of them.
     private int storedReportingCount;
     private int storedWorkingCount;
+    private int storedCrashedCount;
+    private int storedFailedCount;
+    private boolean usesGatewayGauges;
+    private @Nullable GatewayCrashes gatewayCrashes;
     private int gatewayReportingCount;
     private int gatewayWorkingCount;
 
@@ -94,7 +99,8 @@ public final class ModelCounts {
     }
 
     public long getRawCount(int metricId) {
-        return getCount(metricId, RAW_COUNT);
+        GatewayCrashes crashes = findGatewayCrashes(metricId);
+        return getCount(metricId, RAW_COUNT) + (crashes == null ? 0 : crashes.crashCount);
     }
 
     /** Returns the number of raw events that arrived too late for the statistical tests. No other count has them. */
@@ -104,6 +110,10 @@ public final class ModelCounts {
 
     /** Returns when the most recently added event occurred; 0 if there is none. */
     public long getLastEventMillis(int metricId) {
+        GatewayCrashes crashes = findGatewayCrashes(metricId);
+        if (crashes != null) {
+            return crashes.lastCrashMillis;
+        }
         UnstoredEvents unstored = findUnstoredEvents(metricId);
         return unstored == null || unstored.counters.isEmpty()
                 ? getValue(metricId, LAST_EVENT_MILLIS)
@@ -175,6 +185,7 @@ public final class ModelCounts {
     /** Returns whether gateways have sent anything that the partition's list of models may lack. */
     boolean hasGatewayCounts() {
         return gatewayReportingCount != 0
+                || gatewayCrashes != null
                 || Arrays.stream(unstoredEvents).anyMatch(unstored -> unstored != null && !unstored.counters.isEmpty());
     }
 
@@ -190,6 +201,8 @@ public final class ModelCounts {
         Arrays.fill(robotCounts, 0);
         storedReportingCount = 0;
         storedWorkingCount = 0;
+        storedCrashedCount = 0;
+        storedFailedCount = 0;
         workingSeconds = 0;
         backlogSeconds = 0;
     }
@@ -199,9 +212,23 @@ public final class ModelCounts {
         gatewayWorkingCount += workingCount;
     }
 
-    /** Takes the gauges of working and reporting robots from the gateways or the partition. Returns whether that must be announced. */
+    /** See {@link GatewayCrashes#addRobot}. */
+    void addGatewayCrashes(RobotGauges.Crashes crashes, int sign) {
+        GatewayCrashes sums = gatewayCrashes == null ? new GatewayCrashes() : gatewayCrashes;
+        sums.addRobot(crashes, sign, fleet.getTimeMillis());
+        gatewayCrashes = sums.crashedRobotCount == 0 ? null : sums;
+    }
+
+    /** Takes the gauges of working, reporting and crashed robots from the gateways or the partition. Returns whether that must be announced. */
     boolean selectGauges(boolean fromGateways) {
+        usesGatewayGauges = fromGateways;
         boolean announce = setRobotCount(RobotGauge.WORKING, fromGateways ? gatewayWorkingCount : storedWorkingCount);
+        // A robot can have both stored and unstored crashes, so the two numbers are not added.
+        GatewayCrashes crashes = findGatewayCrashes(BuiltInMetrics.CRASH);
+        announce |= setRobotCount(
+                RobotGauge.CRASHED, Math.max(storedCrashedCount, crashes == null ? 0 : crashes.crashedRobotCount));
+        announce |= setRobotCount(
+                RobotGauge.FAILED, Math.max(storedFailedCount, crashes == null ? 0 : crashes.failedRobotCount));
         return setRobotCount(RobotGauge.REPORTING, fromGateways ? gatewayReportingCount : storedReportingCount)
                 || announce;
     }
@@ -324,16 +351,14 @@ public final class ModelCounts {
     }
 
     /** Copies everything but the incidents from {@code row}, and returns whether that must be announced. */
-    boolean applyWork(CountUpdate.Model row, boolean usesGatewayGauges) {
+    boolean applyWork(CountUpdate.Model row, boolean fromGateways) {
         published = true;
         storedWorkingCount = row.getRobotCounts(RobotGauge.WORKING.ordinal());
         storedReportingCount = row.getRobotCounts(RobotGauge.REPORTING.ordinal());
-        boolean announce = selectGauges(usesGatewayGauges);
-        for (RobotGauge gauge : RobotGauge.ALL) {
-            if (gauge != RobotGauge.WORKING && gauge != RobotGauge.REPORTING) {
-                announce |= setRobotCount(gauge, row.getRobotCounts(gauge.ordinal()));
-            }
-        }
+        storedCrashedCount = row.getRobotCounts(RobotGauge.CRASHED.ordinal());
+        storedFailedCount = row.getRobotCounts(RobotGauge.FAILED.ordinal());
+        boolean announce = selectGauges(fromGateways);
+        announce |= setRobotCount(RobotGauge.SILENT, row.getRobotCounts(RobotGauge.SILENT.ordinal()));
         workingSeconds = Math.max(usesGatewayGauges ? workingSeconds : 0, row.getWorkingSeconds());
         maxExtrapolationMillis = MAX_UPDATE_INTERVAL_MILLIS;
         backlogSeconds = row.getBacklogSeconds();
@@ -373,6 +398,9 @@ public final class ModelCounts {
 
     void shiftClock(long shiftMillis) {
         updatedMillis += shiftMillis;
+        if (gatewayCrashes != null) {
+            gatewayCrashes.lastCrashMillis += shiftMillis;
+        }
         for (int index = LAST_EVENT_MILLIS; index < values.length; index += FIELD_COUNT) {
             values[index] += shiftMillis;
             values[index + FLOOD_END_MILLIS - LAST_EVENT_MILLIS] += shiftMillis;
@@ -414,6 +442,10 @@ public final class ModelCounts {
     private long getCount(int metricId, int field) {
         UnstoredEvents unstored = findUnstoredEvents(metricId);
         return getValue(metricId, field) + (unstored == null ? 0 : unstored.counts[field]);
+    }
+
+    private @Nullable GatewayCrashes findGatewayCrashes(int metricId) {
+        return metricId == BuiltInMetrics.CRASH && usesGatewayGauges ? gatewayCrashes : null;
     }
 
     private @Nullable UnstoredEvents findUnstoredEvents(int metricId) {

@@ -66,6 +66,11 @@ final class TrackedRobot {
         reserveMetric(BuiltInMetrics.PICK_FAILURE);
     }
 
+    /** See {@link RobotGauge#FAILED}. */
+    static boolean hasFailed(int crashCount, boolean runsCrashedModel) {
+        return crashCount > (runsCrashedModel ? 1 : 0);
+    }
+
     Activity getActivity() {
         return activity;
     }
@@ -140,7 +145,7 @@ final class TrackedRobot {
         if (crashCount > 0) {
             cohort.counts.changeRobotCount(crashedModelId, RobotGauge.CRASHED, change);
         }
-        if (crashCount > (modelId == crashedModelId ? 1 : 0)) {
+        if (hasFailed(crashCount, modelId == crashedModelId)) {
             cohort.counts.changeRobotCount(crashedModelId, RobotGauge.FAILED, change);
         }
     }

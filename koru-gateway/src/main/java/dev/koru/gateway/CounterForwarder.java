@@ -26,6 +26,7 @@ final class CounterForwarder implements FrameDecoder.CohortResolver {
     private final Shard shard;
     private final long bootId;
     private @Nullable List<MetricDebounce> sentDebounces;
+    private @Nullable UnstoredCrashes crashes;
 
     // The robot's state in its latest summary with counts.
     private long modelId;
@@ -62,6 +63,9 @@ final class CounterForwarder implements FrameDecoder.CohortResolver {
             Summary summary = frame.getSummaries(index);
             if (summary.getStopped()) {
                 reportingUntilMillis = Long.MIN_VALUE;
+            } else if (UnstoredCrashes.isRecentCrash(summary)) {
+                crashes = crashes == null ? new UnstoredCrashes() : crashes;
+                crashes.addSignal(summary, nowMillis);
             } else if (summary.hasActivationCounts()
                     && !ActivationLimits.endsActivation(summary)
                     && isCurrent(summary)) {
@@ -116,6 +120,12 @@ final class CounterForwarder implements FrameDecoder.CohortResolver {
         }
     }
 
+    void onSummaryStored(long sequence) {
+        if (crashes != null && crashes.removeStored(sequence)) {
+            crashes = null;
+        }
+    }
+
     /** Counts the robot if it sends counters, and is in one of {@code partitionIds}. */
     void addToGauges(GaugeWriter gauges, Set<Integer> partitionIds, long nowMillis) {
         if (nowMillis < reportingUntilMillis && partitionIds.contains(getPartitionId())) {
@@ -125,6 +135,22 @@ final class CounterForwarder implements FrameDecoder.CohortResolver {
                         .addRobot(session.getPlacement().cohortId(), model.getModelId(), working);
             }
         }
+        // The gauges lack the other robots of an agent without counters, so its crashes would look like a majority.
+        if (crashes != null && sentDebounces != null && partitionIds.contains(getPartitionId())) {
+            int cohortId = session.getPlacement().cohortId();
+            crashes.addToGauges(
+                    gauges,
+                    cohortId,
+                    signal -> !shard.getView().isFromEndedAttempt(signal, cohortId),
+                    this::mayStillRun,
+                    nowMillis);
+        }
+    }
+
+    private boolean mayStillRun(Summary signal) {
+        return reportingUntilMillis == Long.MIN_VALUE
+                || modelId == signal.getModelId()
+                || componentModels.stream().anyMatch(model -> model.getModelId() == signal.getModelId());
     }
 
     private boolean isCurrent(Summary summary) {

@@ -1,5 +1,6 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.Components;
 import dev.koru.protocol.wire.RobotGauges;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,15 +15,21 @@ final class GaugeWriter {
     private final Map<Long, Integer> modelIndexes = new HashMap<>();
     private final Map<String, GaugeWriter> components = new TreeMap<>();
 
-    /** Returns the writer for the models of a component other than "main". */
+    /** Returns the writer for the models of {@code component}. This one has those of "main". */
     GaugeWriter getComponent(String component) {
-        return components.computeIfAbsent(component, absent -> new GaugeWriter());
+        return component.equals(Components.MAIN)
+                ? this
+                : components.computeIfAbsent(component, absent -> new GaugeWriter());
     }
 
     void addRobot(int cohortId, long modelId, boolean working) {
         int row = rowIndexes.computeIfAbsent(new RowKey(cohortId, modelId), this::addRow);
         gauges.setReportingCounts(row, gauges.getReportingCounts(row) + 1)
                 .setWorkingCounts(row, gauges.getWorkingCounts(row) + (working ? 1 : 0));
+    }
+
+    RobotGauges.Crashes.Builder addCrashes() {
+        return gauges.addCrashesBuilder();
     }
 
     RobotGauges.Builder getGauges() {

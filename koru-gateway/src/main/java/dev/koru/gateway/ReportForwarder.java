@@ -282,6 +282,7 @@ final class ReportForwarder {
                             frame.getSummaries(frame.getSummariesCount() - 1).getSequence();
                 }
                 summaryStoredMillis = nowMillis;
+                counters.onSummaryStored(storedSummarySequence);
                 for (int index = 0; index < frame.getSummariesCount(); index++) {
                     if (summaryStorageTimesMillis.size() > MAX_EARLIER_DELAYS) {
                         summaryStorageTimesMillis.removeLast();

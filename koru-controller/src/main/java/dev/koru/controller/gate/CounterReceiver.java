@@ -74,7 +74,7 @@ final class CounterReceiver {
             }
         }
         for (RobotGauges gauges : batch.getGaugesList()) {
-            inputs.counts().setGatewayGauges(gatewayName, gauges);
+            inputs.counts().setGatewayGauges(gatewayName, gauges, this::mayJudge);
         }
         return receipt.build();
     }

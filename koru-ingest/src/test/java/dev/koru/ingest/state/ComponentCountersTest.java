@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.koru.count.ComponentCounts;
 import dev.koru.count.ModelCounts;
+import dev.koru.count.RobotGauge;
 import dev.koru.ingest.ReportRow;
 import dev.koru.ingest.SummaryRow;
 import dev.koru.ingest.TestFleet;
@@ -21,6 +22,7 @@ import dev.koru.protocol.wire.IncidentPosting;
 import dev.koru.protocol.wire.ObservedModels;
 import dev.koru.protocol.wire.ReportQuery;
 import dev.koru.protocol.wire.RobotCounters;
+import dev.koru.protocol.wire.RobotGauges;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.RobotStatusPage;
 import dev.koru.protocol.wire.RobotStatusQuery;
@@ -30,8 +32,11 @@ import dev.koru.protocol.wire.WorstRobots;
 import dev.koru.protocol.wire.WorstRobotsQuery;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Robot 0 runs the known-good model of "main", and a model of "grasping". */
 class ComponentCountersTest {
@@ -156,6 +161,27 @@ class ComponentCountersTest {
         publishCounts();
 
         assertThat(readModel(GRASPING, NEW_ID).getRawCount(CRASH)).isEqualTo(1);
+        assertThat(controller.getCounts(Components.MAIN).getCohort(0).getRawCount(CRASH))
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unstoredCrashesCountForTheirComponentIfTheControllerMayJudgeTheModel(boolean mayJudge) {
+        RobotGauges crashes = RobotGauges.newBuilder()
+                .addCrashes(RobotGauges.Crashes.newBuilder()
+                        .setModelId(NEW_ID)
+                        .setCount(2)
+                        .setRunning(true))
+                .build();
+
+        controller.setGatewayGauges(
+                "gateway",
+                RobotGauges.newBuilder().putComponentGauges(GRASPING, crashes).build(),
+                modelId -> mayJudge);
+        controller.forEach(counts -> counts.setDelayedPartitions(Set.of(0), cohortId -> false));
+
+        assertThat(readModel(GRASPING, NEW_ID).getRobotCount(RobotGauge.FAILED)).isEqualTo(mayJudge ? 1 : 0);
         assertThat(controller.getCounts(Components.MAIN).getCohort(0).getRawCount(CRASH))
                 .isZero();
     }

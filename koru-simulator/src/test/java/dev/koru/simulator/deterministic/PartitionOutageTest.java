@@ -2,7 +2,6 @@ package dev.koru.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
@@ -11,6 +10,7 @@ import dev.koru.count.CountListener;
 import dev.koru.count.FleetCounts;
 import dev.koru.count.IncidentKind;
 import dev.koru.count.ModelCounts;
+import dev.koru.count.RobotGauge;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.runtime.NodeAddress;
@@ -23,8 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The gate sees harm while no partition can commit ({@code INGEST_RAFT}) or be reached ({@code INGEST}). */
 class PartitionOutageTest extends LargeFleetFixture {
@@ -116,20 +114,35 @@ class PartitionOutageTest extends LargeFleetFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void crashesRollBackDuringAnOutage() {
-        promoteModel();
+        VirtualModel model = promoteModel();
         cutPort(Port.INGEST_RAFT);
-        for (int round = 0; round < 2; round++) {
-            fleet.listRobots().forEach(robot -> robot.getRobot().crashControlProcess());
-            simulation.runFor(Duration.ofSeconds(15));
-        }
-        List<Decision> decisions = client.readLog();
-        simulation.getNetwork().heal();
-        simulation.runFor(Duration.ofSeconds(30));
+
+        crashAllRobots();
+        assertThat(countRobotsOn(model))
+                .as("robots on the model after one crash each")
+                .isEqualTo(fleet.listRobots().size());
+        crashAllRobots();
 
         assertThat(client.readLog()).extracting(Decision::kind).contains(DecisionKind.ROLLBACK);
-        assertAll(() -> assertThat(decisions).extracting(Decision::kind).contains(DecisionKind.ROLLBACK));
+        assertThat(countRobotsOn(model)).isZero();
+    }
+
+    @Test
+    void crashDuringAnOutageCountsOnce() {
+        VirtualModel model = promoteModel();
+        cutPort(Port.INGEST_RAFT);
+        fleet.listRobots().get(0).getRobot().crashControlProcess();
+
+        for (int phase = 0; phase < 2; phase++) {
+            simulation.runFor(Duration.ofSeconds(15));
+            assertThat(List.of(
+                            sumModels(model, counts -> (double) counts.getRawCount(BuiltInMetrics.CRASH)),
+                            sumModels(model, counts -> counts.getRobotCount(RobotGauge.CRASHED)),
+                            sumModels(model, counts -> counts.getRobotCount(RobotGauge.FAILED))))
+                    .containsExactly(1.0, 1.0, 0.0);
+            simulation.getNetwork().heal();
+        }
     }
 
     @Test
@@ -244,6 +257,11 @@ class PartitionOutageTest extends LargeFleetFixture {
                 .doesNotContain(DecisionKind.ADVANCE, DecisionKind.PROMOTE);
         simulation.getNetwork().heal();
         runWithoutRobotsOn(model, Duration.ofMinutes(1));
+    }
+
+    private void crashAllRobots() {
+        fleet.listRobots().forEach(robot -> robot.getRobot().crashControlProcess());
+        simulation.runFor(Duration.ofSeconds(15));
     }
 
     private void restartControllersDuringOutage() {

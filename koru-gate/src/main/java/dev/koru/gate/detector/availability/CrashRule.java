@@ -88,6 +88,8 @@ public final class CrashRule extends AvailabilityRule {
     /** The gauge belongs to the model. It outlives a rollout, and takes a switch by the gate for a robot's own revert. */
     private void ignoreEarlierCrashes(int cohort) {
         ModelCounts candidate = context.observations.getCandidate(cohort);
+        // The count falls if crashes from the gateways are stored too late to count.
+        ignoredCrashCounts[cohort] = Math.min(ignoredCrashCounts[cohort], candidate.getRawCount(BuiltInMetrics.CRASH));
         if (candidate.getRawCount(BuiltInMetrics.CRASH) > 0
                 && getMillisSinceCrash(cohort) >= assignments.getMillisSinceSwitch(cohort)) {
             ignoredCrashCounts[cohort] = candidate.getRawCount(BuiltInMetrics.CRASH);
