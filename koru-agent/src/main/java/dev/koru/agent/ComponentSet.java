@@ -155,7 +155,8 @@ final class ComponentSet {
 
     /** Returns the status for the cluster. */
     RobotStatus createPublishedStatus() {
-        return combineStatuses(Component::getPublishedStatus, getPublishedNames());
+        RobotStatus status = combineStatuses(Component::getPublishedStatus, getPublishedNames());
+        return clusterCapable ? status.toBuilder().setSupportsComponents(true).build() : status;
     }
 
     /** Returns the present status of all components, for the robot's operator. */

@@ -213,6 +213,7 @@ class ComponentTest extends SingleRobotFixture {
     @Test
     void clusterWithoutComponentsGetsAStatusWithoutThem() {
         publishBaselines();
+        assertThat(getLastStatus().getSupportsComponents()).isTrue();
 
         Directive.Builder restored = cluster.directive.toBuilder().clearComponents();
         restored.getStampBuilder().setGeneration(2);
@@ -220,6 +221,7 @@ class ComponentTest extends SingleRobotFixture {
         cluster.runSeconds(5);
 
         assertThat(getLastStatus().getComponentStatusesMap()).isEmpty();
+        assertThat(getLastStatus().getSupportsComponents()).isFalse();
         assertSwitches(GRASPING, BUILT_IN, GRASP_1);
     }
 

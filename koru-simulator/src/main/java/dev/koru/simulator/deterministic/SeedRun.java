@@ -11,6 +11,7 @@ import dev.koru.api.report.TotalsQuery;
 import dev.koru.api.robot.TimelineQuery;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
+import dev.koru.protocol.Components;
 import dev.koru.simulator.history.Bounds;
 import dev.koru.simulator.history.DecisionLog;
 import dev.koru.simulator.history.ExactTimelines;
@@ -22,11 +23,13 @@ import dev.koru.testkit.Simulation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -34,7 +37,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One seed: a safety phase with random commands under random faults, then a liveness phase, then the history check. A {@link StaleRevertRun} with the same seed follows, for every third seed a {@link RestoreRun}, and for every fifth a {@link GateCountRun}. */
+/** One seed: a safety phase with random commands under random faults, then a liveness phase, then the history check. A {@link StaleRevertRun} with the same seed follows, for every third seed a {@link RestoreRun}, and for every fifth a {@link GateCountRun}. Every fourth seed repeats its own run and its restore with three components. */
 public final class SeedRun {
     private static final Logger LOG = LoggerFactory.getLogger(SeedRun.class);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
@@ -46,6 +49,8 @@ public final class SeedRun {
     private static final int RESTORE_SEED_INTERVAL = 3;
     private static final int GATE_COUNT_SEED_INTERVAL = 5;
     private static final int ROTATION_SEED_INTERVAL = 7;
+    private static final int COMPONENT_SEED_INTERVAL = 4;
+    private static final List<String> OTHER_COMPONENTS = List.of("grasping", "navigation");
     private static final Duration PROBE_FAULT_DURATION = Duration.ofMinutes(3);
     /** The reference clock is exact. A robot's lease is up to 60 ms longer because its own clock is slow. */
     private static final Bounds BOUNDS = Bounds.withTolerances(2, 70);
@@ -58,8 +63,14 @@ public final class SeedRun {
     private final VirtualOperator operator;
     private final Optional<VirtualRotation> rotation;
 
-    private SeedRun(long seed) throws IOException {
+    /** One for each component. The first is {@link #operator}. */
+    private final List<VirtualOperator> operators;
+
+    private final List<String> otherComponents;
+
+    private SeedRun(long seed, List<String> otherComponents) throws IOException {
         this.seed = seed;
+        this.otherComponents = otherComponents;
         simulation = new Simulation(seed);
         boolean regional = seed % REGION_SEED_INTERVAL == 2;
         cluster = regional
@@ -71,28 +82,41 @@ public final class SeedRun {
         }
         client = new VirtualClient(simulation, cluster);
         operator = new VirtualOperator(simulation, cluster, fleet, client);
-        rotation = seed % ROTATION_SEED_INTERVAL == 3
+        rotation = seed % ROTATION_SEED_INTERVAL == 3 && otherComponents.isEmpty()
                 ? Optional.of(new VirtualRotation(simulation, cluster, client, operator))
                 : Optional.empty();
+        operators = operator.createTeam(otherComponents);
     }
 
     public static SeedResult runSeed(long seed) {
         try {
-            SeedRun run = new SeedRun(seed);
+            SeedRun run = new SeedRun(seed, List.of());
             FaultSchedule faults = run.runSafetyPhase();
             run.runLivenessPhase();
             List<String> otherFailures = new ArrayList<>(StaleRevertRun.runSeed(seed));
             if (seed % RESTORE_SEED_INTERVAL == 0) {
-                otherFailures.addAll(RestoreRun.runSeed(seed));
+                otherFailures.addAll(RestoreRun.runSeed(seed, List.of()));
             }
             if (seed % GATE_COUNT_SEED_INTERVAL == 0) {
                 otherFailures.addAll(GateCountRun.runSeed(seed));
+            }
+            if (seed % COMPONENT_SEED_INTERVAL == 1) {
+                otherFailures.addAll(runWithComponents(seed).failures());
             }
             return run.checkHistory(faults, otherFailures);
         } catch (IOException | RuntimeException | AssertionError e) {
             LOG.info("Seed {} failed", seed, e);
             return new SeedResult(seed, 0, 0, 0, 0, 0, List.of(e.toString()));
         }
+    }
+
+    static SeedResult runWithComponents(long seed) throws IOException {
+        LOG.info("Repeating seed {} with the components {}", seed, OTHER_COMPONENTS);
+        SeedRun run = new SeedRun(seed, OTHER_COMPONENTS);
+        FaultSchedule faults = run.runSafetyPhase();
+        run.runLivenessPhase();
+        return run.checkHistory(
+                faults, seed % RESTORE_SEED_INTERVAL == 0 ? RestoreRun.runSeed(seed, OTHER_COMPONENTS) : List.of());
     }
 
     /** Puts the virtual time into each log line, through the thread name. */
@@ -106,6 +130,10 @@ public final class SeedRun {
     private FaultSchedule runSafetyPhase() {
         labelLogLines();
         retryCommand("load the fleet", operator::loadFleet);
+        for (String component : otherComponents) {
+            retryCommand(
+                    "register " + component, () -> operator.registerModel(VirtualModel.createInstalled(component)));
+        }
         if (seed % REPLACEMENT_SEED_INTERVAL == 0) {
             // Many faults then outlast it, so the leader replaces replicas during the others.
             retryCommand("shorten the node failure timeout", () -> operator.setNodeFailureTimeout(10));
@@ -115,18 +143,21 @@ public final class SeedRun {
                 rotation.map(VirtualRotation::getRobotVerifier).orElse(SharedCredentials.VERIFIER));
         SplittableRandom random = simulation.getRandom();
         long endMillis = simulation.getTimeMillis() + random.nextLong(40_000, 240_000);
+        if (!otherComponents.isEmpty()) {
+            installComponents(endMillis);
+        }
 
         long maxCommandGapMillis = simulation.choose(List.of(3000L, 12_000L, 40_000L));
         FaultSchedule faults =
                 new FaultSchedule(simulation, cluster, new FaultCatalog(simulation, cluster, fleet), endMillis);
         while (simulation.getTimeMillis() <= endMillis) {
             try {
-                operator.issueRandomCommand();
+                chooseOperator().issueRandomCommand();
                 rotation.filter(present -> random.nextBoolean()).ifPresent(VirtualRotation::tryAdvance);
             } catch (ApiException e) {
                 LOG.info("A command failed at {} ms: {}", simulation.getTimeMillis(), e.getMessage());
             }
-            simulation.runFor(Duration.ofMillis(random.nextLong(maxCommandGapMillis)));
+            simulation.runFor(Duration.ofMillis(random.nextLong(maxCommandGapMillis) / operators.size()));
         }
         // A random draw would make the number of watches in a range of seeds depend on every timing before it.
         if (seed % WATCH_SEED_INTERVAL == 0) {
@@ -135,11 +166,34 @@ public final class SeedRun {
         return faults;
     }
 
+    /** Two robots have agents of release 9eedafde, and one of those is upgraded before {@code endMillis}. */
+    private void installComponents(long endMillis) {
+        List<VirtualRobot> robots = new ArrayList<>(fleet.listRobots());
+        robots.remove(simulation.getRandom().nextInt(robots.size())).removeComponentSupport();
+        VirtualRobot upgraded = robots.remove(simulation.getRandom().nextInt(robots.size()));
+        upgraded.removeComponentSupport();
+        robots.forEach(robot -> robot.installComponents(otherComponents));
+        simulation.schedule(
+                Duration.ofMillis(simulation.getRandom().nextLong(endMillis - simulation.getTimeMillis())), () -> {
+                    LOG.info("Upgrading the agent of {}", upgraded.getMachine().getName());
+                    upgraded.installComponents(otherComponents);
+                    if (upgraded.getMachine().isRunning()) {
+                        upgraded.crash(false);
+                        upgraded.start();
+                    }
+                });
+    }
+
+    private VirtualOperator chooseOperator() {
+        return operators.size() == 1 ? operator : simulation.choose(operators);
+    }
+
     /** Promotes a model that then turns bad. The gate must react, and its probe then runs under further faults. */
     private void runWatch(FaultSchedule faults) {
         waitUntil("recover every member", RECOVERY_TIMEOUT, this::hasRecovered);
         AtomicReference<VirtualModel> promoted = new AtomicReference<>(VirtualModel.INSTALLED);
-        retryCommand("promote a model", () -> promoted.set(operator.promoteModel()));
+        VirtualOperator promoter = chooseOperator();
+        retryCommand("promote a model", () -> promoted.set(promoter.promoteModel()));
         VirtualModel model = Objects.requireNonNull(promoted.get());
         fleet.markBad(model, 60);
         waitUntil("react to a bad promoted model", WATCH_TIMEOUT, () -> {
@@ -156,41 +210,27 @@ public final class SeedRun {
     private void runLivenessPhase() {
         waitUntil("recover every member", RECOVERY_TIMEOUT, this::hasRecovered);
         rotation.ifPresent(present -> waitUntil("retire the previous roots", RECOVERY_TIMEOUT, present::tryAdvance));
-        waitUntil("confirm the last rollback on every robot", RECOVERY_TIMEOUT, operator::isLastRollbackConfirmed);
+        operators.forEach(each ->
+                waitUntil("confirm the last rollback on every robot", RECOVERY_TIMEOUT, each::isLastRollbackConfirmed));
         if (cluster.hasInitialMembers()
                 && (cluster.hasRegions() || simulation.getRandom().nextBoolean())) {
             simulation.runFor(Duration.ofSeconds(20));
             FaultCatalog catalog = new FaultCatalog(simulation, cluster, fleet);
             Runnable unused = cluster.hasRegions() ? catalog.loseRegion() : catalog.stopNode();
         }
-        AtomicReference<VirtualModel> started = new AtomicReference<>(VirtualModel.INSTALLED);
-        retryCommand("start a rollout", () -> {
-            operator.findActiveRollout().ifPresent(operator::rollBack);
-            started.set(operator.startRollout(false));
-        });
-        VirtualModel model = Objects.requireNonNull(started.get());
+        Map<VirtualOperator, VirtualModel> models = new LinkedHashMap<>();
+        // A bad model of one component must not run beside the good ones of the others.
+        operators.stream()
+                .skip(1)
+                .forEach(each -> retryCommand(
+                        "end a rollout", () -> each.findActiveRollout().ifPresent(each::rollBack)));
+        operators.forEach(each -> retryCommand("start a rollout", () -> {
+            each.findActiveRollout().ifPresent(each::rollBack);
+            models.put(each, each.startRollout(false));
+        }));
+        models.forEach(this::promoteOnAllRobots);
+        models.forEach(this::rollBackOnAllRobots);
         List<VirtualRobot> robots = fleet.listRobots();
-        waitUntil(
-                "activate a canary",
-                CONVERGENCE_TIMEOUT,
-                () -> robots.stream().anyMatch(robot -> robot.isRunning(model.getDigest())));
-        rotation.ifPresent(present -> present.suspendWithRetiredKey(model.getName()));
-        waitUntil("promote the model", RECOVERY_TIMEOUT, () -> {
-            operator.findActiveRollout().ifPresent(operator::advance);
-            return operator.findActiveRollout().isEmpty();
-        });
-        waitUntil(
-                "run the promoted model on every robot",
-                CONVERGENCE_TIMEOUT,
-                () -> robots.stream().allMatch(robot -> robot.isRunning(model.getDigest())));
-        waitUntil("observe the promoted model on every robot", RECOVERY_TIMEOUT, () -> {
-            var progress = client.call(api -> api.rollouts().getProgress(model.getName()));
-            return progress.divergentRobots().isEmpty() && progress.observedCandidateCount() == robots.size();
-        });
-        retryCommand(
-                "roll back the promoted model",
-                () -> operator.rollBack(client.call(api -> api.rollouts().getStatus(model.getName()))));
-        waitUntil("confirm that rollback on every robot", RECOVERY_TIMEOUT, operator::isLastRollbackConfirmed);
         robots.forEach(VirtualRobot::stopReporting);
         waitUntil(
                 "acknowledge every report",
@@ -201,6 +241,39 @@ public final class SeedRun {
                 "revoke a robot",
                 () -> operator.revokeRobot(revoked.getMachine().getName()));
         simulation.runFor(Duration.ofSeconds(4));
+    }
+
+    private void promoteOnAllRobots(VirtualOperator promoter, VirtualModel model) {
+        List<VirtualRobot> robots = fleet.listRobots().stream()
+                .filter(robot -> robot.hasComponent(model.component()))
+                .toList();
+        waitUntil(
+                "activate a canary",
+                CONVERGENCE_TIMEOUT,
+                () -> robots.stream().anyMatch(robot -> robot.isRunning(model.getDigest())));
+        rotation.ifPresent(present -> present.suspendWithRetiredKey(model.getName()));
+        waitUntil("promote the model", RECOVERY_TIMEOUT, () -> {
+            promoter.findActiveRollout().ifPresent(promoter::advance);
+            return promoter.findActiveRollout().isEmpty();
+        });
+        waitUntil(
+                "run " + model.getName() + " on every robot",
+                CONVERGENCE_TIMEOUT,
+                () -> robots.stream().allMatch(robot -> robot.isRunning(model.getDigest())));
+        waitUntil("observe " + model.getName() + " on every robot", RECOVERY_TIMEOUT, () -> {
+            var progress = client.call(api -> api.rollouts().getProgress(model.getName()));
+            return progress.divergentRobots().isEmpty() && progress.observedCandidateCount() == robots.size();
+        });
+    }
+
+    private void rollBackOnAllRobots(VirtualOperator promoter, VirtualModel model) {
+        retryCommand(
+                "roll back the promoted model",
+                () -> promoter.rollBack(client.call(api -> api.rollouts().getStatus(model.getName()))));
+        waitUntil(
+                "confirm the rollback of " + model.getName() + " on every robot",
+                RECOVERY_TIMEOUT,
+                promoter::isLastRollbackConfirmed);
     }
 
     private boolean hasRecovered() {
@@ -239,7 +312,8 @@ public final class SeedRun {
                 totals,
                 endMillis);
         List<String> failures =
-                new ArrayList<>(HistoryChecker.checkHistory(history, BOUNDS).getExamples());
+                new ArrayList<>(HistoryChecker.checkHistory(history, operator.getComponentsByDigest(), BOUNDS)
+                        .getExamples());
         if (!faults.includesWallClockJumps()) {
             Interval window = new Interval(0, endMillis);
             robots.forEach(robot -> failures.addAll(ExactTimelines.findMismatches(
@@ -284,12 +358,21 @@ public final class SeedRun {
                 failures);
     }
 
+    /** Returns the histories by display name. */
+    private static Map<String, RobotHistory> listComponentHistories(RobotHistory robot) {
+        Map<String, RobotHistory> histories = new TreeMap<>(robot.getComponentHistoriesMap());
+        histories.put(Components.MAIN_DISPLAY_NAME, robot);
+        return histories;
+    }
+
     private static void logEvents(RobotHistory robot) {
-        robot.getEventsList()
-                .forEach(event -> LOG.info(
-                        "{}: {}",
-                        robot.getRobotName(),
-                        TextFormat.printer().emittingSingleLine(true).printToString(event)));
+        listComponentHistories(robot)
+                .forEach((component, history) -> history.getEventsList()
+                        .forEach(event -> LOG.info(
+                                "{}, {}: {}",
+                                robot.getRobotName(),
+                                component,
+                                TextFormat.printer().emittingSingleLine(true).printToString(event))));
     }
 
     private long countExportedReports() {

@@ -1,16 +1,25 @@
 package dev.koru.simulator.deterministic;
 
 import dev.koru.api.model.ModelRegistration;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.security.Identity;
 import java.nio.charset.StandardCharsets;
 
-/** A model whose file content is its name. */
-record VirtualModel(int number) {
+/** A model whose file content is its name. {@code component} is a wire name. */
+record VirtualModel(String component, int number) {
     static final VirtualModel INSTALLED = new VirtualModel(0);
 
+    VirtualModel(int number) {
+        this(Components.MAIN, number);
+    }
+
+    static VirtualModel createInstalled(String component) {
+        return new VirtualModel(component, 0);
+    }
+
     String getName() {
-        return "model-" + number;
+        return (component.equals(Components.MAIN) ? "model" : component) + "-" + number;
     }
 
     byte[] getContent() {
@@ -27,10 +36,11 @@ record VirtualModel(int number) {
 
     ModelRegistration createRegistration(Identity operator) {
         return new ModelRegistration(
-                getName(),
-                getDigest(),
-                getContent().length,
-                SharedCredentials.signModel(getDigest(), operator),
-                equals(INSTALLED));
+                        getName(),
+                        getDigest(),
+                        getContent().length,
+                        SharedCredentials.signModel(getDigest(), operator),
+                        number == 0)
+                .withComponent(component.equals(Components.MAIN) ? null : component);
     }
 }

@@ -19,6 +19,7 @@ import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.api.rollout.StageSpec;
 import dev.koru.cluster.RolloutSuspender;
+import dev.koru.protocol.Components;
 import dev.koru.runtime.Environment;
 import dev.koru.security.Identity;
 import dev.koru.simulator.history.DecisionLog;
@@ -34,10 +35,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Issues random operator commands. Its methods run the simulation, and throw {@link ApiException} on a failed command. */
+/** Issues random operator commands for one component. Its methods run the simulation, and throw {@link ApiException} on a failed command. */
 final class VirtualOperator {
     private static final Logger LOG = LoggerFactory.getLogger(VirtualOperator.class);
     private static final String REASON = "simulated";
@@ -49,7 +51,9 @@ final class VirtualOperator {
     private final VirtualFleet fleet;
     private final VirtualClient client;
     private RolloutSuspender suspender;
-    private final List<History.ProgressRead> progressReads = new ArrayList<>();
+    private final List<History.ProgressRead> progressReads;
+    private final Map<String, String> componentsByDigest;
+    private final String component;
     private final Map<String, Long> revocationMillis = new HashMap<>();
 
     private int modelCount;
@@ -66,6 +70,31 @@ final class VirtualOperator {
                 environment.createEventLoop("suspend"),
                 SharedCredentials.AUTHORITY.operator());
         remainingNodeChanges = simulation.getRandom().nextInt(3);
+        progressReads = new ArrayList<>();
+        componentsByDigest = new HashMap<>();
+        component = Components.MAIN;
+    }
+
+    /** Creates the operator of a further component, who changes no nodes and shares the records of {@code main}. */
+    private VirtualOperator(VirtualOperator main, String component) {
+        simulation = main.simulation;
+        cluster = main.cluster;
+        fleet = main.fleet;
+        client = main.client;
+        suspender = main.suspender;
+        progressReads = main.progressReads;
+        componentsByDigest = main.componentsByDigest;
+        this.component = component;
+    }
+
+    /** Returns this operator, followed by one for each of {@code otherComponents}. */
+    List<VirtualOperator> createTeam(List<String> otherComponents) {
+        return Stream.concat(Stream.of(this), otherComponents.stream().map(other -> new VirtualOperator(this, other)))
+                .toList();
+    }
+
+    String getComponent() {
+        return component;
     }
 
     /** Has the operator key and the operator machine's network. */
@@ -91,7 +120,8 @@ final class VirtualOperator {
     void issueRandomCommand() {
         int choice = simulation.getRandom().nextInt(22);
         if (choice == 0) {
-            suspender.suspend(cluster.listGatewayAddresses(), new VirtualModel(modelCount).getName(), REASON);
+            suspender.suspend(
+                    cluster.listGatewayAddresses(), new VirtualModel(component, modelCount).getName(), REASON);
         } else if (choice == 1) {
             InventoryImport move = fleet.drawMove();
 
@@ -101,13 +131,15 @@ final class VirtualOperator {
         } else if (choice == 2) {
             splitPartitions();
         } else if (choice == 3 && modelCount > 1) {
-            String model = new VirtualModel(modelCount - simulation.getRandom().nextInt(2)).getName();
+            String model = new VirtualModel(
+                            component, modelCount - simulation.getRandom().nextInt(2))
+                    .getName();
             RecallRequest recall =
                     new RecallRequest(REASON, simulation.getRandom().nextBoolean());
             client.chooseRandomTarget();
             client.mutate((api, context) -> api.models().recallModel(context, model, recall));
         } else if (choice >= 20 && modelCount > 0) {
-            rollBackSelection(new VirtualModel(modelCount), fleet.drawSelector());
+            rollBackSelection(new VirtualModel(component, modelCount), fleet.drawSelector());
         } else {
             findActiveRollout()
                     .ifPresentOrElse(
@@ -128,6 +160,11 @@ final class VirtualOperator {
         return progressReads;
     }
 
+    /** Returns the wire name of the component of each model that any operator has tried to register. */
+    Map<String, String> getComponentsByDigest() {
+        return componentsByDigest;
+    }
+
     void revokeRobot(String robotId) {
         client.mutate((api, context) -> api.enrollment().revokeRobot(context, new RobotRevocation(robotId, REASON)));
         revocationMillis.put(robotId, simulation.getTimeMillis());
@@ -142,7 +179,7 @@ final class VirtualOperator {
     }
 
     VirtualModel startRollout(boolean bad, List<FreezeWindow> freezeWindows) {
-        VirtualModel model = new VirtualModel(++modelCount);
+        VirtualModel model = new VirtualModel(component, ++modelCount);
         if (bad) {
             fleet.markBad(model, 8);
         }
@@ -191,7 +228,8 @@ final class VirtualOperator {
 
     Optional<RolloutStatus> findActiveRollout() {
         return client.call(api -> api.rollouts().listRollouts()).stream()
-                .filter(rollout -> rollout.state().isActive())
+                .filter(rollout -> rollout.state().isActive()
+                        && Components.toWireName(rollout.component()).equals(component))
                 .findFirst();
     }
 
@@ -252,9 +290,14 @@ final class VirtualOperator {
     private Optional<RolloutProgress> readLastRollbackProgress() {
         return client.readLog().stream()
                 .filter(decision -> DecisionLog.isFullRollback(decision)
-                        && !decision.rolloutId().isEmpty())
+                        && !decision.rolloutId().isEmpty()
+                        && isOwnModel(decision.modelDigest()))
                 .reduce((earlier, later) -> later)
                 .map(rollback -> readProgress(rollback.rolloutId()));
+    }
+
+    private boolean isOwnModel(String digest) {
+        return component.equals(componentsByDigest.getOrDefault(digest, Components.MAIN));
     }
 
     private RolloutProgress readProgress(String rolloutId) {
@@ -287,6 +330,7 @@ final class VirtualOperator {
     }
 
     void registerModel(VirtualModel model) {
+        componentsByDigest.put(model.getDigest(), model.component());
         client.mutate((api, context) -> api.models()
                 .openUpload(model.createRegistration(suspender.operator()))
                 .thenCompose(

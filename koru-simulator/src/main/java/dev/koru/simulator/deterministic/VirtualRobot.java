@@ -2,6 +2,7 @@ package dev.koru.simulator.deterministic;
 
 import com.google.protobuf.ByteString;
 import dev.koru.agent.fencing.SignatureVerifier;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.runtime.Environment;
@@ -10,11 +11,14 @@ import dev.koru.runtime.NodeAddress;
 import dev.koru.simulator.robot.LinkModel;
 import dev.koru.simulator.robot.RobotHost;
 import dev.koru.simulator.robot.SimulatedRobot;
+import dev.koru.simulator.wire.RobotHistory;
 import dev.koru.testkit.SimulatedMachine;
 import dev.koru.testkit.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** A robot on its own simulated machine. It reports once a second, and has takeovers only on a bad model. */
 final class VirtualRobot implements RobotHost {
@@ -27,7 +31,8 @@ final class VirtualRobot implements RobotHost {
     private final SimulatedMachine machine;
     private final SimulatedRobot robot;
     private final Map<Long, Integer> takeoverIntervals;
-    private long runningModelId;
+    private final Map<String, Long> runningModelIds = new TreeMap<>();
+    private List<String> pendingComponents = List.of();
     private int diskFaultCount;
     private boolean startedOnFaultyDisk;
     private boolean reporting = true;
@@ -60,6 +65,7 @@ final class VirtualRobot implements RobotHost {
                         true),
                 simulation::getTimeMillis,
                 this);
+        runningModelIds.put(Components.MAIN, 0L);
         machine.setHaltHandler(cause -> {
             // Without its state, an agent could assign no model.
             VirtualNode.requireDiskError(
@@ -73,8 +79,8 @@ final class VirtualRobot implements RobotHost {
     }
 
     @Override
-    public void onModelRunning(long modelId) {
-        runningModelId = modelId;
+    public void onModelRunning(String component, long modelId) {
+        runningModelIds.put(component, modelId);
     }
 
     SimulatedMachine getMachine() {
@@ -86,13 +92,29 @@ final class VirtualRobot implements RobotHost {
     }
 
     boolean isRunning(String digest) {
-        return runningModelId == ModelDigests.toModelId(digest);
+        return runningModelIds.containsValue(ModelDigests.toModelId(digest));
+    }
+
+    boolean hasComponent(String component) {
+        return runningModelIds.containsKey(component) || pendingComponents.contains(component);
     }
 
     /** Returns whether the robot has ever switched to no model. */
     boolean hasStopped() {
-        return getRobot().getHistory().getEventsList().stream()
+        RobotHistory history = getRobot().getHistory();
+        return Stream.concat(Stream.of(history), history.getComponentHistoriesMap().values().stream())
+                .flatMap(component -> component.getEventsList().stream())
                 .anyMatch(event -> event.hasSwitchStartedModelId() && event.getSwitchStartedModelId() == 0);
+    }
+
+    /** Makes the first agent one of release 9eedafde. Call it before the simulation runs. */
+    void removeComponentSupport() {
+        robot.setComponentSupport(false);
+    }
+
+    /** Gives the next agent that starts the installed models of {@code components}, which are wire names, and support for them. */
+    void installComponents(List<String> components) {
+        pendingComponents = components;
     }
 
     void stopReporting() {
@@ -119,6 +141,15 @@ final class VirtualRobot implements RobotHost {
             EventLoop eventLoop = environment.createEventLoop("agent");
             eventLoop.execute(() -> {
                 startedOnFaultyDisk = diskFaultCount > 0;
+                for (String component : pendingComponents) {
+                    runningModelIds.put(component, 0L);
+                    robot.setComponentSupport(true);
+                    robot.addComponent(
+                            component,
+                            ByteString.copyFrom(
+                                    VirtualModel.createInstalled(component).getContent()));
+                }
+                pendingComponents = List.of();
                 robot.start(environment, eventLoop);
             });
             eventLoop.schedule(
@@ -129,10 +160,12 @@ final class VirtualRobot implements RobotHost {
 
     private void submitReport() {
         if (reporting) {
-            int takeoverCount = takeoverIntervals.containsKey(runningModelId)
-                            && simulation.getRandom().nextInt(takeoverIntervals.get(runningModelId)) == 0
-                    ? 1
-                    : 0;
+            int takeoverCount = 0;
+            for (long modelId : runningModelIds.values()) {
+                Integer intervalSeconds = takeoverIntervals.get(modelId);
+                takeoverCount +=
+                        intervalSeconds != null && simulation.getRandom().nextInt(intervalSeconds) == 0 ? 1 : 0;
+            }
             robot.submitReport(new HealthReport(
                     1000, true, 0, 0, takeoverCount, 0, simulation.getRandom().nextInt(3)));
         }

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 
 /** The final decision log of a history, with the time at which a client first saw each decision. */
 public final class DecisionLog {
@@ -33,6 +34,7 @@ public final class DecisionLog {
     private record CohortStamp(int cohortId, Stamp stamp) {}
 
     private final List<Decision> decisions;
+    private final List<Decision> componentDecisions;
     private final List<Decision> rollbacks;
     private final IdentityHashMap<Decision, BitSet> cohortsByDecision = new IdentityHashMap<>();
     private final Map<CohortStamp, CohortAssignment> assignments = new ConcurrentHashMap<>();
@@ -49,12 +51,20 @@ public final class DecisionLog {
     private final NavigableMap<Stamp, Long> firstSeenMillis = new ConcurrentSkipListMap<>();
 
     public DecisionLog(History history) {
+        this(history, digest -> true);
+    }
+
+    /** Only the decisions about models that {@code isOwnDigest} accepts change what the robots of {@code history} may run. */
+    public DecisionLog(History history, Predicate<String> isOwnDigest) {
         List<History.LogRead> reads = history.logReads();
         if (reads.isEmpty()) {
             throw new IllegalArgumentException("logReads must end with a read of the final decision log");
         }
         decisions = reads.get(reads.size() - 1).decisions();
-        rollbacks = decisions.stream().filter(DecisionLog::isRollback).toList();
+        componentDecisions = decisions.stream()
+                .filter(decision -> isOwnDigest.test(decision.modelDigest()))
+                .toList();
+        rollbacks = componentDecisions.stream().filter(DecisionLog::isRollback).toList();
         for (Decision decision : decisions) {
             cohortsByDecision.put(
                     decision, decision.cohortIds().stream().collect(BitSet::new, BitSet::set, BitSet::or));
@@ -137,7 +147,7 @@ public final class DecisionLog {
     CohortAssignment getAssignment(int cohortId, Stamp stamp) {
         return assignments.computeIfAbsent(
                 new CohortStamp(cohortId, stamp),
-                absent -> new CohortAssignment(decisions, decision -> listsCohort(decision, cohortId), stamp));
+                absent -> new CohortAssignment(componentDecisions, decision -> listsCohort(decision, cohortId), stamp));
     }
 
     private boolean listsCohort(Decision decision, int cohortId) {

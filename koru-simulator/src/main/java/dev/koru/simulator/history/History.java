@@ -42,6 +42,24 @@ public record History(
         (robots.size() < MIN_PARALLEL_ROBOT_COUNT ? robots.stream() : robots.parallelStream()).forEach(action);
     }
 
+    /** Returns the history as if the robots that have {@code component}, which is not the main one, had no other and sent no reports. */
+    History selectComponent(String component) {
+        List<RobotHistory> selected = robots.stream()
+                .filter(robot -> robot.containsComponentHistories(component))
+                .map(robot -> robot.getComponentHistoriesOrThrow(component))
+                .toList();
+        return new History(
+                selected,
+                operatorCalls,
+                logReads,
+                progressReads,
+                revocationMillis,
+                majorityLosses,
+                clusterOutages,
+                null,
+                endMillis);
+    }
+
     /** A successful read of all decisions. */
     public record LogRead(Interval interval, List<Decision> decisions) {}
 

@@ -5,6 +5,7 @@ import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.ReportEndpoints;
 import dev.koru.api.endpoint.RolloutEndpoints;
 import dev.koru.api.report.ReportQuery;
+import dev.koru.protocol.Components;
 import dev.koru.simulator.fault.Undo;
 import java.io.IOException;
 import java.time.Duration;
@@ -80,7 +81,12 @@ final class ApiLoad {
     private void uploadModel() throws IOException {
         String name = "upload-" + rollout;
         context.operator()
-                .registerModel(name, Operator.createModel(name, UPLOAD_BYTES), false, context.workDirectory());
+                .registerModel(
+                        name,
+                        Components.MAIN_DISPLAY_NAME,
+                        Operator.createModel(name, UPLOAD_BYTES),
+                        false,
+                        context.workDirectory());
         context.clock().printProgress("Uploaded a model of 1 GiB");
     }
 }

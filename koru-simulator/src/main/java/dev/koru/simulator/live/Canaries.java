@@ -3,6 +3,9 @@ package dev.koru.simulator.live;
 import static java.util.Objects.requireNonNull;
 
 import dev.koru.cluster.ClusterView;
+import dev.koru.cluster.ComponentAssignments;
+import dev.koru.controller.state.DesiredStates;
+import dev.koru.protocol.wire.Assignments;
 import dev.koru.simulator.fleet.FleetLayout;
 import java.util.BitSet;
 import java.util.List;
@@ -28,11 +31,14 @@ final class Canaries {
                         FleetLayout.Cohort::index));
     }
 
-    /** Records the cohorts that have a candidate in {@code view}, unless an earlier view had the stage. */
-    void recordStage(String rollout, int stage, ClusterView view) {
+    /** Records the cohorts that have a candidate of {@code component} in {@code view}, unless an earlier view had the stage. */
+    void recordStage(String rollout, int stage, ClusterView view, String component) {
         cohortsByStage.computeIfAbsent(new Stage(rollout, stage), absent -> {
+            Assignments assignments = requireNonNull(
+                    ComponentAssignments.splitAssignments(view.assignments()).get(component));
             latestCohorts = IntStream.range(0, view.fleet().getCohortsCount())
-                    .filter(cohortId -> view.getDesiredState(cohortId).hasCandidate())
+                    .filter(cohortId ->
+                            DesiredStates.getState(assignments, cohortId).hasCandidate())
                     .mapToObj(view.fleet()::getCohorts)
                     .mapToInt(cohort -> requireNonNull(indexesByLabels.get(List.of(
                             view.fleet().getSites(cohort.getSiteId()).getName(),

@@ -7,6 +7,7 @@ import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.ControllerClient;
 import dev.koru.cluster.NodeContext;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.MonitoredRollout;
@@ -30,6 +31,10 @@ import java.util.function.IntToLongFunction;
 /** Follows the committed view as a gateway does, to announce stage starts and to run the reference gate. */
 final class ClusterObserver implements ControllerClient.Listener, WorkerPool.Listener, ReferenceGate.Listener {
     private final NodeContext context;
+
+    /** The wire name of the measured component. */
+    private final String component;
+
     private final KoruClient client;
     private final RolloutEvents events;
     private final Canaries canaries;
@@ -47,12 +52,14 @@ final class ClusterObserver implements ControllerClient.Listener, WorkerPool.Lis
     ClusterObserver(
             NodeContext context,
             FleetLayout layout,
+            String component,
             KoruClient client,
             RolloutEvents events,
             Canaries canaries,
             RunClock clock,
             BackgroundTasks tasks) {
         this.context = context;
+        this.component = component;
         this.events = events;
         this.client = client;
         this.canaries = canaries;
@@ -106,8 +113,10 @@ final class ClusterObserver implements ControllerClient.Listener, WorkerPool.Lis
             }
         }
         for (MonitoredRollout rollout : view.rollouts().getRolloutsList()) {
-            for (int stage = 1; stage <= rollout.getStageIndex() + 1; stage++) {
-                canaries.recordStage(rollout.getName(), stage, view);
+            for (int stage = 1;
+                    rollout.getComponent().equals(component) && stage <= rollout.getStageIndex() + 1;
+                    stage++) {
+                canaries.recordStage(rollout.getName(), stage, view, component);
                 events.getTime(rollout.getName(), Action.Trigger.STAGE_START, stage)
                         .complete(clock.getMillis());
             }
@@ -154,7 +163,7 @@ final class ClusterObserver implements ControllerClient.Listener, WorkerPool.Lis
         stateOutdated = state.isEmpty();
         try {
             if (state.isPresent()) {
-                referenceGate.applyState(state.get());
+                referenceGate.applyState(ComponentStates.selectComponent(state.get(), component));
             }
         } catch (IOException e) {
             tasks.failRun(e);

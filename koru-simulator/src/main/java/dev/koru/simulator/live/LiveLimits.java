@@ -30,6 +30,14 @@ final class LiveLimits {
         Stream.concat(scenario.effects().stream(), scenario.scriptedNuisance().stream())
                 .map(Disturbance::kind)
                 .forEach(kind -> requireUnused("kind: " + Json.formatEnum(kind), VIRTUAL_KINDS.contains(kind)));
+        requireUnused("with_component", scenario.effects().stream().anyMatch(effect -> effect.withComponent() != null));
+        Checks.require(
+                scenario.effects().stream()
+                                .map(effect -> scenario.getComponentIndex(effect.component()))
+                                .distinct()
+                                .count()
+                        <= 1,
+                "effects of several components work only with 'koru gate evaluate'");
         MetricTable metrics = scenario.createMetricTable();
         for (Action action : scenario.live().actions()) {
             Checks.require(

@@ -5,7 +5,6 @@ import dev.koru.simulator.cluster.RunClock;
 import dev.koru.simulator.cluster.Workspace;
 import dev.koru.simulator.fault.LinkProxy;
 import dev.koru.simulator.fleet.FleetModel;
-import dev.koru.simulator.history.DecisionLog;
 import dev.koru.simulator.history.History;
 import dev.koru.simulator.measurement.DisruptionTracker;
 import dev.koru.simulator.measurement.LoadWindow;
@@ -100,6 +99,8 @@ public final class LiveRunner implements Closeable {
         Thread.sleep(settings.warmUp().toMillis());
         RunContext.OpenWindow window = context.openWindow();
         DisruptionTracker disruptions = trackDisruptions(context);
+        new BackgroundRollouts(context).startRollouts();
+        Thread.sleep(model.getScenario().getMeasuredComponent().start().toMillis());
         int rolloutCount = settings.repeat() * settings.releases().size();
         for (int number = 1; number <= rolloutCount; number++) {
             RolloutRun run = new RolloutRun(
@@ -160,7 +161,7 @@ public final class LiveRunner implements Closeable {
     private void printRevertTimes(RunContext context, RolloutRecord rollout, long startMillis)
             throws InterruptedException {
         History history = context.collectHistory(startMillis, null);
-        RolloutResult result = context.measureRollouts(List.of(rollout), history, new DecisionLog(history))
+        RolloutResult result = context.measureRollouts(List.of(rollout), history, context.createLog(history))
                 .get(0);
         clock.printProgress(
                 "%s: %d robots reverted; onset_to_revert %s ms, evidence_to_revert %s ms, saved_to_revert %s ms"

@@ -16,6 +16,7 @@ import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.rollout.DecisionQuery;
 import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutSpec;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.security.Identity;
 import dev.koru.security.Signatures;
@@ -29,10 +30,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
@@ -50,6 +54,7 @@ final class Operator {
     private final List<History.OperatorCall> calls = new CopyOnWriteArrayList<>();
     private final List<History.LogRead> logReads = new CopyOnWriteArrayList<>();
     private final List<History.ProgressRead> progressReads = new CopyOnWriteArrayList<>();
+    private final Map<String, String> componentsByDigest = new ConcurrentHashMap<>();
     private volatile List<Decision> decisions = List.of();
 
     Operator(KoruClient client, Identity identity, RunClock clock) {
@@ -62,16 +67,29 @@ final class Operator {
         return client;
     }
 
-    /** Registers a model and returns its id. */
-    long registerModel(String modelName, byte[] content, boolean baseline, Path directory) throws IOException {
+    /** Registers a model of {@code component}, a display name, and returns its id. */
+    long registerModel(String modelName, String component, byte[] content, boolean baseline, Path directory)
+            throws IOException {
         Path file = Files.write(directory.resolve(modelName + ".model"), content);
         String digest = ModelDigests.computeDigest(content);
         String signature = Base64.getEncoder()
                 .encodeToString(Signatures.signModel(digest, identity).toByteArray());
+        componentsByDigest.put(digest, component);
+        ModelRegistration registration =
+                new ModelRegistration(modelName, digest, Files.size(file), signature, baseline);
         client.models()
-                .registerModel(new ModelRegistration(modelName, digest, Files.size(file), signature, baseline), file);
+                .registerModel(
+                        registration.withComponent(component.equals(Components.MAIN_DISPLAY_NAME) ? null : component),
+                        file);
         Files.delete(file);
         return ModelDigests.toModelId(digest);
+    }
+
+    /** Returns the display names, except for the models of {@code excludedComponent}. */
+    Map<String, String> mapOtherComponents(String excludedComponent) {
+        Map<String, String> others = new HashMap<>(componentsByDigest);
+        others.values().removeIf(excludedComponent::equals);
+        return others;
     }
 
     void defineMetric(CustomMetric metric) {

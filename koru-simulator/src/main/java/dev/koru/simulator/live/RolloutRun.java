@@ -1,19 +1,15 @@
 package dev.koru.simulator.live;
 
 import com.google.protobuf.ByteString;
-import dev.koru.api.json.Json;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
-import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.simulator.cluster.RunClock;
 import dev.koru.simulator.cluster.WaitTimeoutException;
-import dev.koru.simulator.fleet.Sampling;
 import dev.koru.simulator.fleet.StageScript;
 import dev.koru.simulator.history.DecisionLog;
 import dev.koru.simulator.measurement.RolloutRecord;
 import dev.koru.simulator.scenario.Action;
 import dev.koru.simulator.scenario.LiveRun;
-import dev.koru.simulator.scenario.Scenario;
 import dev.koru.simulator.wire.CoordinatorMessage;
 import dev.koru.simulator.wire.FleetCounters;
 import dev.koru.simulator.wire.StageStart;
@@ -75,7 +71,11 @@ final class RolloutRun {
     }
 
     RolloutRecord runRollout() throws IOException, InterruptedException {
-        startRollout();
+        modelId = context.startRollout(
+                name,
+                modelName,
+                context.model().getScenario().getMeasuredComponent().name(),
+                number);
         for (int stage = 1;
                 stage <= context.model().getScenario().rollout().stages().size();
                 stage++) {
@@ -144,21 +144,6 @@ final class RolloutRun {
 
     private boolean hasDecision(DecisionKind kind) {
         return context.operator().listDecisions(name).stream().anyMatch(decision -> decision.kind() == kind);
-    }
-
-    private void startRollout() throws IOException {
-        Scenario.Rollout rollout = context.model().getScenario().rollout();
-        Operator operator = context.operator();
-        modelId = operator.registerModel(
-                modelName, Operator.createModel(modelName, settings.modelSizeBytes()), false, context.workDirectory());
-        Map<String, Object> fields = Map.of(
-                "name", name,
-                "model", modelName,
-                "stages", rollout.stages(),
-                "seed", Sampling.deriveSeed(context.model().getRunSeed(), "canaries", number),
-                "allow_unwatched", rollout.allowUnwatched(),
-                "warm_up_seconds", rollout.warmUpSeconds());
-        operator.startRollout(Json.MAPPER.convertValue(fields, RolloutSpec.class));
     }
 
     private void runStage(int stage) throws InterruptedException {

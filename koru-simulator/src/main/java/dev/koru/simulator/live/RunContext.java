@@ -1,7 +1,10 @@
 package dev.koru.simulator.live;
 
+import dev.koru.api.json.Json;
 import dev.koru.api.report.ReportTotals;
+import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.cluster.RolloutSuspender;
+import dev.koru.protocol.Components;
 import dev.koru.runtime.Cancellable;
 import dev.koru.server.ClusterDirectory;
 import dev.koru.simulator.cluster.ClusterProbe;
@@ -10,8 +13,10 @@ import dev.koru.simulator.cluster.ServerUsage;
 import dev.koru.simulator.cluster.WaitTimeoutException;
 import dev.koru.simulator.fault.NodeFaults;
 import dev.koru.simulator.fleet.FleetModel;
+import dev.koru.simulator.fleet.Sampling;
 import dev.koru.simulator.history.DecisionLog;
 import dev.koru.simulator.history.History;
+import dev.koru.simulator.history.HistoryChecker;
 import dev.koru.simulator.history.Interval;
 import dev.koru.simulator.measurement.LoadWindow;
 import dev.koru.simulator.measurement.RobotLocator;
@@ -19,6 +24,7 @@ import dev.koru.simulator.measurement.RolloutMeasurer;
 import dev.koru.simulator.measurement.RolloutRecord;
 import dev.koru.simulator.measurement.RolloutResult;
 import dev.koru.simulator.scenario.LiveRun;
+import dev.koru.simulator.scenario.Scenario;
 import dev.koru.simulator.wire.FleetCounters;
 import dev.koru.simulator.wire.RobotHistory;
 import java.io.IOException;
@@ -54,6 +60,36 @@ record RunContext(
 
     LiveRun getSettings() {
         return model.getScenario().live();
+    }
+
+    /** Registers a model of {@code component}, a display name, starts its rollout, and returns the model's id. */
+    long startRollout(String name, String modelName, String component, int drawIndex) throws IOException {
+        Scenario.Rollout rollout = model.getScenario().rollout();
+        long modelId = operator.registerModel(
+                modelName,
+                component,
+                Operator.createModel(modelName, getSettings().modelSizeBytes()),
+                false,
+                workDirectory);
+        Map<String, Object> fields = Map.of(
+                "name", name,
+                "model", modelName,
+                "stages", rollout.stages(),
+                "seed", Sampling.deriveSeed(model.getRunSeed(), "canaries", drawIndex),
+                "allow_unwatched", rollout.allowUnwatched(),
+                "warm_up_seconds", rollout.warmUpSeconds());
+        operator.startRollout(Json.MAPPER.convertValue(fields, RolloutSpec.class));
+        return modelId;
+    }
+
+    /** The top level of each robot's history is the measured component. Returns the others' names by digest. */
+    Map<String, String> mapOtherComponents() {
+        return operator.mapOtherComponents(
+                model.getScenario().getMeasuredComponent().name());
+    }
+
+    DecisionLog createLog(History history) {
+        return HistoryChecker.createLog(history, mapOtherComponents(), Components.MAIN);
     }
 
     OpenWindow openWindow() throws IOException {

@@ -53,10 +53,13 @@ record RunEvaluator(
                         .orElse(null));
         context.tasks().close();
         context.clock().printProgress("Checking the history");
-        DecisionLog log = new DecisionLog(history);
+        DecisionLog log = context.createLog(history);
         List<RolloutResult> results = context.measureRollouts(rollouts, history, log);
         Violations violations = HistoryChecker.checkHistory(
-                history, log, Bounds.withTolerances(2 * context.workers().getClockErrorMillis(), 0));
+                history,
+                log,
+                context.mapOtherComponents(),
+                Bounds.withTolerances(2 * context.workers().getClockErrorMillis(), 0));
 
         context.clock().printProgress("The history has " + violations.getTotalCount() + " violations");
         return new LiveRunner.Report(
@@ -88,7 +91,7 @@ record RunEvaluator(
         Optional<LoadWindow.Figures> storm = LoadFigures.findWorst(figures.storms);
         LoadWindow.Figures load =
                 storm.or(() -> LoadFigures.findWorst(figures.replays)).orElse(overallLoad);
-        List<String> unmetExpectations = IntStream.range(0, rollouts.size())
+        List<String> unmetExpectations = new ArrayList<>(IntStream.range(0, rollouts.size())
                 .boxed()
                 .flatMap(index -> Stream.concat(
                         Expectations.listUnmet(context.getSettings(), rollouts.get(index), results.get(index)).stream(),
@@ -100,7 +103,10 @@ record RunEvaluator(
                                                         rollouts.get(index).name()))
                                 .stream()
                                 .map(kind -> rollouts.get(index).name() + " has no decision " + Json.formatEnum(kind))))
-                .toList();
+                .toList());
+        if (!context.getSettings().expectedOutcomes().isEmpty()) {
+            unmetExpectations.addAll(new BackgroundRollouts(context).listRollbacks());
+        }
         List<String> errors = context.errors().listMessages();
         return new RunResult(
                 results.isEmpty()

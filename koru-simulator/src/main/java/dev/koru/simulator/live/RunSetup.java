@@ -14,6 +14,7 @@ import dev.koru.cluster.NodeDirectory;
 import dev.koru.cluster.RolloutSuspender;
 import dev.koru.netty.FreePorts;
 import dev.koru.netty.SystemEnvironment;
+import dev.koru.protocol.Components;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.security.ClusterAuthority;
 import dev.koru.security.Credentials;
@@ -43,6 +44,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -54,7 +57,6 @@ record RunSetup(
         BackgroundTasks tasks,
         Path workDirectory,
         LinkProxy proxy) {
-    private static final String BASELINE_MODEL_NAME = "model-0";
     private static final Duration POLL_PERIOD = Duration.ofMillis(500);
 
     /** Each cluster status costs the servers several handshakes, and only node faults need a recent one. */
@@ -103,7 +105,14 @@ record RunSetup(
         RolloutEvents events = new RolloutEvents();
         Canaries canaries = new Canaries(model.getLayout());
         ClusterObserver observer = new ClusterObserver(
-                nodeContext, model.getLayout(), directory.connect(), events, canaries, clock, tasks);
+                nodeContext,
+                model.getLayout(),
+                model.getScenario().getMeasuredComponent().getWireName(),
+                directory.connect(),
+                events,
+                canaries,
+                clock,
+                tasks);
         WorkerPool workers = createWorkerPool(environment, description.cluster(), observer);
         if (options.listenAddress() == null) {
             LocalWorkers.startWorkers(
@@ -152,9 +161,17 @@ record RunSetup(
                 layout.getLabels(cohort));
     }
 
-    /** Robots start with this model, so its size does not matter. */
-    private static byte[] createBaselineModel() {
-        return Operator.createModel(BASELINE_MODEL_NAME, 32);
+    /** Returns the name of the model with which robots start, by the display name of its component. Every robot has the main one. */
+    private Map<String, String> listBaselineNames() {
+        Map<String, String> names = new TreeMap<>();
+        model.getScenario().listComponents().forEach(component -> names.put(component.name(), component.name() + "-0"));
+        names.put(Components.MAIN_DISPLAY_NAME, "model-0");
+        return names;
+    }
+
+    /** No robot downloads it, so its size does not matter. */
+    private static byte[] createBaselineModel(String name) {
+        return Operator.createModel(name, 32);
     }
 
     private LocalCluster createCluster() throws IOException {
@@ -172,8 +189,10 @@ record RunSetup(
     private WorkerPool createWorkerPool(SystemEnvironment environment, ClusterSpec spec, WorkerPool.Listener listener) {
         WorkerAssignment.Builder template = WorkerAssignment.newBuilder()
                 .setScenarioYaml(options.scenarioYaml())
-                .setSeed(options.seed())
-                .setInstalledModel(ByteString.copyFrom(createBaselineModel()));
+                .setSeed(options.seed());
+        listBaselineNames()
+                .forEach((component, name) -> template.putInstalledModels(
+                        Components.toWireName(component), ByteString.copyFrom(createBaselineModel(name))));
         for (NodeSpec gateway : spec.listNodes(NodeRole.GATEWAY)) {
             template.addGatewaysBuilder()
                     .setName(gateway.name())
@@ -206,7 +225,14 @@ record RunSetup(
                 .mapToObj(index -> createInventoryRow(layout, index, layout.getCohortOfRobot(index)))
                 .toList();
         operator.getClient().fleet().importInventory(new InventoryImport(rows, false));
-        operator.registerModel(BASELINE_MODEL_NAME, createBaselineModel(), true, workDirectory);
+        for (Map.Entry<String, String> baseline : listBaselineNames().entrySet()) {
+            operator.registerModel(
+                    baseline.getValue(),
+                    baseline.getKey(),
+                    createBaselineModel(baseline.getValue()),
+                    true,
+                    workDirectory);
+        }
         model.getScenario().metrics().forEach(operator::defineMetric);
         if (!historyRows.isEmpty()) {
             operator.getClient().reports().importHistory(historyRows);

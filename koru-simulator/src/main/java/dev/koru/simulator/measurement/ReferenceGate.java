@@ -2,6 +2,8 @@ package dev.koru.simulator.measurement;
 
 import dev.koru.controller.gate.SavedRollouts;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.DesiredStates;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.count.CountedCohort;
@@ -78,17 +80,17 @@ public final class ReferenceGate {
         gate.setAdvanceAllowed(false);
     }
 
-    /** Follows the cluster's decisions. A rollout stays configured after its rollback, because the reference may alarm later. */
+    /** Follows the cluster's decisions for the component that {@code state} has selected. A rollout stays configured after its rollback, because the reference may alarm later. */
     public void applyState(ControllerState state) throws IOException {
         configureCohorts(state);
         checkDelayMillis = state.getInventory().getTable().getCohortsCount() / COHORTS_PER_MILLISECOND;
-        for (var rollout : state.getRolloutsList()) {
-            if (Rollouts.isMonitored(rollout)
-                    && rollout.getId()
-                            == state.getRollouts(state.getRolloutsCount() - 1).getId()) {
-                rolloutName = rollout.getName();
-                gate.follow(GatePlan.parseFrom(rollout.getGatePlan()), SavedRollouts.describeRollout(state, rollout));
-            }
+        List<RolloutRecord> rollouts = state.getRolloutsList().stream()
+                .filter(rollout -> ComponentStates.isSelected(state, rollout))
+                .toList();
+        if (!rollouts.isEmpty() && Rollouts.isMonitored(rollouts.get(rollouts.size() - 1))) {
+            RolloutRecord rollout = rollouts.get(rollouts.size() - 1);
+            rolloutName = rollout.getName();
+            gate.follow(GatePlan.parseFrom(rollout.getGatePlan()), SavedRollouts.describeRollout(state, rollout));
         }
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
 import dev.koru.protocol.Services;
+import dev.koru.protocol.wire.Capability;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.RobotMessage;
 import dev.koru.runtime.Cancellable;
@@ -16,6 +17,7 @@ import dev.koru.runtime.Port;
 import dev.koru.runtime.Service;
 import dev.koru.testkit.ForwardingConnection;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -39,6 +41,7 @@ final class GatewayTap implements Network {
     private @Nullable GatewayMessage newestDirective;
     private @Nullable DelayedCommands delayedCommands;
     private double acknowledgementLoss;
+    private boolean componentSupportHidden;
 
     GatewayTap(Network network, RobotRecorder recorder, RandomGenerator random) {
         this.network = network;
@@ -68,6 +71,11 @@ final class GatewayTap implements Network {
         acknowledgementLoss = probability;
     }
 
+    /** Makes the agent appear to predate components, so that gateways send it none. */
+    void hideComponentSupport() {
+        componentSupportHidden = true;
+    }
+
     void delayCommands(boolean isolated) {
         if (newestDirective != null) {
             delayedCommands = new DelayedCommands(newestDirective, isolated);
@@ -82,6 +90,14 @@ final class GatewayTap implements Network {
                 injectMessage(requireNonNull(newestDirective));
             });
         }
+    }
+
+    private static RobotMessage removeComponentSupport(RobotMessage message) {
+        List<Capability> capabilities = new ArrayList<>(message.getHello().getCapabilitiesList());
+        capabilities.remove(Capability.CAPABILITY_COMPONENTS);
+        return RobotMessage.newBuilder()
+                .setHello(message.getHello().toBuilder().clearCapabilities().addAllCapabilities(capabilities))
+                .build();
     }
 
     private void injectMessage(GatewayMessage message) {
@@ -116,7 +132,8 @@ final class GatewayTap implements Network {
                 }
                 standby = message.hasHello() ? message.getHello().getStandby() : standby;
                 recorder.recordSent(message);
-                connection.send(message);
+                connection.send(
+                        componentSupportHidden && message.hasHello() ? removeComponentSupport(message) : message);
             }
         }
 

@@ -21,8 +21,8 @@ public interface RobotHost {
         return Optional.empty();
     }
 
-    /** A switch has completed. {@code modelId} is 0 if no model runs. */
-    default void onModelRunning(long modelId) {}
+    /** A switch of {@code component}, a wire name, has completed. {@code modelId} is 0 if no model runs. */
+    default void onModelRunning(String component, long modelId) {}
 
     /** Counts only the reports that were not acknowledged before. */
     default void onReportsAcknowledged(long reportCount) {}

@@ -1,28 +1,26 @@
 package dev.koru.simulator.robot;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.koru.protocol.Components;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.Acknowledgement;
-import dev.koru.protocol.wire.DesiredState;
-import dev.koru.protocol.wire.Directive;
+import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.Grant;
 import dev.koru.protocol.wire.ReportFrame;
-import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.RobotMessage;
 import dev.koru.protocol.wire.Summary;
-import dev.koru.simulator.wire.ReceivedDirective;
-import dev.koru.simulator.wire.ReceivedGrant;
-import dev.koru.simulator.wire.ReceivedOrder;
 import dev.koru.simulator.wire.RobotEvent;
 import dev.koru.simulator.wire.RobotHistory;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Builds a robot's history from its messages and model switches, without reading any state of the agent. */
 final class RobotRecorder {
@@ -30,62 +28,68 @@ final class RobotRecorder {
     /** Beyond this many unanswered messages of one kind, the oldest send time is forgotten. */
     private static final int MAX_SEND_TIMES = 512;
 
-    /** In a recorded order, stands for the cohorts in which the robot never was. */
-    private static final int OTHER_COHORT_ID = -1;
-
     private record SendTime(long key, long timeMillis) {}
 
     private final LongSupplier clock;
     private final RobotHost host;
-    private final RobotHistory.Builder history;
+    private final String robotName;
+    private final Map<String, ComponentRecorder> components = new ConcurrentSkipListMap<>();
     private final ReportRecorder reports;
     private final Deque<SendTime> grantNonces = new ArrayDeque<>(1);
     private final Deque<SendTime> leaseNonces = new ArrayDeque<>(2);
     private final Deque<SendTime> summaries = new ArrayDeque<>(2);
-    private final Map<Integer, Integer> cohortIdsByStableId = new HashMap<>(2);
-    private @Nullable ReceivedDirective lastDirective;
-    private List<Long> lastOrderIds = List.of();
-    private long lastRequestedModelId;
     private long lastContactMillis;
     private long lastSummarySequence;
     private long bootId;
     private boolean linkUp = true;
 
-    RobotRecorder(String robotName, long installedModelId, LongSupplier clock, RobotHost host) {
+    RobotRecorder(String robotName, LongSupplier clock, RobotHost host) {
         this.clock = clock;
         this.host = host;
-        history = RobotHistory.newBuilder().setRobotName(robotName).setInstalledModelId(installedModelId);
+        this.robotName = robotName;
         reports = new ReportRecorder(host);
         lastContactMillis = clock.getAsLong();
     }
 
-    synchronized RobotHistory getHistory() {
-        RobotHistory.Builder result = history.clone().setReports(reports.getCounts());
-        for (int index = 0; index < result.getEventsCount(); index++) {
-            RobotEvent event = result.getEvents(index);
-            if (event.getOrder().getCohortIdsCount() > 0) {
-                result.setEvents(index, event.toBuilder().setOrder(resolveCohortIds(event.getOrder())));
-            }
+    /** Records the further events of {@code component}. Call it while no agent runs. */
+    void addComponent(String component, long installedModelId) {
+        ComponentRecorder recorder = new ComponentRecorder(robotName, component, installedModelId, clock);
+        components.put(component, recorder);
+        if (!linkUp) {
+            recorder.addEvent(RobotEvent.newBuilder().setLinkUp(false));
         }
-        return result.addEvents(RobotEvent.newBuilder()
-                        .setTimeMillis(clock.getAsLong())
-                        .setContactLostSinceMillis(lastContactMillis))
+    }
+
+    RobotHistory getHistory() {
+        RobotEvent end = RobotEvent.newBuilder()
+                .setTimeMillis(clock.getAsLong())
+                .setContactLostSinceMillis(lastContactMillis)
+                .build();
+        Map<String, RobotHistory> histories = new TreeMap<>();
+        components.forEach((name, recorder) ->
+                histories.put(name, recorder.copyHistory().addEvents(end).build()));
+        return requireNonNull(histories.remove(Components.MAIN)).toBuilder()
+                .setReports(reports.getCounts())
+                .putAllComponentHistories(histories)
                 .build();
     }
 
     boolean isCanary() {
-        return lastDirective != null && lastDirective.getCandidateModelId() != 0;
+        return components.values().stream().anyMatch(ComponentRecorder::isCanary);
     }
 
     void recordAgentRunning(boolean running) {
         addEvent(RobotEvent.newBuilder().setAgentRunning(running));
         if (!running) {
             reports.recordCrash();
-            lastDirective = null;
-            lastOrderIds = List.of();
+            components.values().forEach(ComponentRecorder::forgetMessages);
             lastSummarySequence = 0;
             leaseNonces.clear();
             summaries.clear();
+            for (String component : components.keySet()) {
+                recordSwitchStarted(component, 0);
+                recordSwitchCompleted(component, 0);
+            }
         }
     }
 
@@ -95,17 +99,17 @@ final class RobotRecorder {
         summaries.clear();
     }
 
-    void recordControlProcessCrash() {
-        addEvent(RobotEvent.newBuilder().setControlProcessCrashed(true));
+    void recordControlProcessCrash(String component) {
+        addEvent(component, RobotEvent.newBuilder().setControlProcessCrashed(true));
     }
 
-    void recordSwitchStarted(long modelId) {
-        addEvent(RobotEvent.newBuilder().setSwitchStartedModelId(modelId));
+    void recordSwitchStarted(String component, long modelId) {
+        addEvent(component, RobotEvent.newBuilder().setSwitchStartedModelId(modelId));
     }
 
-    void recordSwitchCompleted(long modelId) {
-        addEvent(RobotEvent.newBuilder().setSwitchCompletedModelId(modelId));
-        host.onModelRunning(modelId);
+    void recordSwitchCompleted(String component, long modelId) {
+        addEvent(component, RobotEvent.newBuilder().setSwitchCompletedModelId(modelId));
+        host.onModelRunning(component, modelId);
     }
 
     void recordDiskFaulty(boolean faulty) {
@@ -136,10 +140,8 @@ final class RobotRecorder {
         } else if (message.hasGrantRequest()) {
             addSendTime(grantNonces, message.getGrantRequest().getNonce());
             long modelId = ModelDigests.toModelId(message.getGrantRequest().getDigest());
-            if (modelId != lastRequestedModelId) {
-                lastRequestedModelId = modelId;
-                addEvent(RobotEvent.newBuilder().setGrantRequestedModelId(modelId));
-            }
+            findRecorder(message.getGrantRequest().getComponent())
+                    .ifPresent(recorder -> recorder.recordGrantRequest(modelId));
         }
     }
 
@@ -157,40 +159,20 @@ final class RobotRecorder {
                     .setGatewayName(gatewayName)
                     .setStandby(standby)
                     .build();
-            if (message.getDirectiveUpdate().hasDirective()) {
-                recordDirective(summarizeDirective(message.getDirectiveUpdate().getDirective()), delivery);
-            }
-            recordOrders(message.getDirectiveUpdate().getRevertOrdersList(), delivery);
-        }
-    }
-
-    private void recordDirective(ReceivedDirective directive, RobotEvent delivery) {
-        if (!Objects.equals(directive, lastDirective)) {
-            lastDirective = directive;
-            lastRequestedModelId = 0;
-            addEvent(delivery.toBuilder().setDirective(directive));
-        }
-    }
-
-    private void recordOrders(List<RevertOrder> orders, RobotEvent delivery) {
-        for (RevertOrder order : orders) {
-            if (!lastOrderIds.contains(order.getOrderId())) {
-                addEvent(delivery.toBuilder()
-                        .setOrder(ReceivedOrder.newBuilder()
-                                .setModelId(ModelDigests.toModelId(order.getDigest()))
-                                .setRolloutId(order.getRolloutId())
-                                .addAllCohortIds(order.getStableCohortIdsList())
-                                .setIssueEpochMillis(order.getIssueEpochMillis())
-                                .setIdempotencyKey(order.getIdempotencyKey())));
+            DirectiveUpdate update = message.getDirectiveUpdate();
+            for (ComponentRecorder recorder : components.values()) {
+                if (update.hasDirective()) {
+                    recorder.recordDirective(update.getDirective(), delivery);
+                }
+                recorder.recordOrders(update.getRevertOrdersList(), delivery);
             }
         }
-        lastOrderIds = orders.stream().map(RevertOrder::getOrderId).toList();
     }
 
     private void recordFrame(ReportFrame frame) {
         addSendTime(leaseNonces, frame.getLeaseNonce());
         if (frame.hasStatus()) {
-            recordStatus();
+            components.values().forEach(ComponentRecorder::recordStatus);
         }
         frame.getBlocksList().forEach(block -> reports.recordSent(block, bootId, clock.getAsLong()));
         for (Summary summary : frame.getSummariesList()) {
@@ -201,10 +183,6 @@ final class RobotRecorder {
                 }
             }
         }
-    }
-
-    private synchronized void recordStatus() {
-        history.addStatusMillis(clock.getAsLong());
     }
 
     private void recordAcknowledgement(Acknowledgement acknowledgement) {
@@ -227,16 +205,12 @@ final class RobotRecorder {
     }
 
     private void recordGrant(Grant grant) {
-        ReceivedGrant.Builder received = ReceivedGrant.newBuilder()
-                .setModelId(ModelDigests.toModelId(grant.getDigest()))
-                .setDirective(summarizeDirective(grant.getDirective()));
-        for (SendTime nonce : grantNonces) {
-            if (nonce.key() == grant.getNonce()) {
-                received.setNonceSentMillis(nonce.timeMillis());
-                recordContact(nonce.timeMillis());
-            }
-        }
-        addEvent(RobotEvent.newBuilder().setGrant(received));
+        OptionalLong nonceSentMillis = grantNonces.stream()
+                .filter(nonce -> nonce.key() == grant.getNonce())
+                .mapToLong(SendTime::timeMillis)
+                .findFirst();
+        nonceSentMillis.ifPresent(this::recordContact);
+        components.values().forEach(recorder -> recorder.recordGrant(grant, nonceSentMillis));
     }
 
     private void recordContact(long nonceSentMillis) {
@@ -253,39 +227,16 @@ final class RobotRecorder {
         sendTimes.addLast(new SendTime(key, clock.getAsLong()));
     }
 
-    /** The control process records the start of a switch from its own thread. */
-    private synchronized void addEvent(RobotEvent.Builder event) {
-        history.addEvents(event.setTimeMillis(clock.getAsLong()));
+    private Optional<ComponentRecorder> findRecorder(String component) {
+        return Optional.ofNullable(components.get(component));
     }
 
-    /** Replaces the order's stable cohort ids by those of the API. */
-    private ReceivedOrder resolveCohortIds(ReceivedOrder order) {
-        return order.toBuilder()
-                .clearCohortIds()
-                .addAllCohortIds(order.getCohortIdsList().stream()
-                        .map(stableId -> cohortIdsByStableId.getOrDefault(stableId, OTHER_COHORT_ID))
-                        .distinct()
-                        .toList())
-                .build();
+    /** Adds an event of the whole robot. */
+    private void addEvent(RobotEvent.Builder event) {
+        components.values().forEach(recorder -> recorder.addEvent(event));
     }
 
-    private ReceivedDirective summarizeDirective(Directive directive) {
-        cohortIdsByStableId.put(directive.getStableCohortId(), directive.getCohortId());
-        DesiredState desired = directive.getDesired();
-        return ReceivedDirective.newBuilder()
-                .setStamp(directive.getStamp())
-                .setCohortId(directive.getCohortId())
-                .setKnownGoodModelId(
-                        ModelDigests.toModelId(desired.getKnownGood().getDigest()))
-                .setCandidateModelId(
-                        ModelDigests.toModelId(desired.getCandidate().getDigest()))
-                .setRolloutId(desired.getRolloutId())
-                .addAllRevokedModelIds(desired.getRevokedDigestsList().stream()
-                        .map(ModelDigests::toModelId)
-                        .toList())
-                .addAllFallbackModelIds(desired.getFallbacksList().stream()
-                        .map(model -> ModelDigests.toModelId(model.getDigest()))
-                        .toList())
-                .build();
+    private void addEvent(String component, RobotEvent.Builder event) {
+        findRecorder(component).ifPresent(recorder -> recorder.addEvent(event));
     }
 }

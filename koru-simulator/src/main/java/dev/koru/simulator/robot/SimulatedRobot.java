@@ -12,6 +12,7 @@ import dev.koru.agent.model.DownloadingModelSource;
 import dev.koru.agent.model.ModelSource;
 import dev.koru.agent.report.ReportContext;
 import dev.koru.agent.storage.AgentStorage;
+import dev.koru.agent.storage.ComponentStates;
 import dev.koru.agent.storage.DiskStorage;
 import dev.koru.agent.storage.MemoryStorage;
 import dev.koru.protocol.Components;
@@ -31,9 +32,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -57,18 +60,20 @@ public final class SimulatedRobot {
             SignatureVerifier verifier,
             Duration switchTime,
             LinkModel link,
-            boolean diskSpool) {
-        String computeInstalledDigest() {
-            return ModelDigests.computeDigest(installedModel.toByteArray());
-        }
-    }
+            boolean diskSpool) {}
 
     private record Boot(
-            EventLoop eventLoop, Agent agent, MemoryControlProcess controlProcess, RobotLink link, GatewayTap tap) {}
+            EventLoop eventLoop,
+            Agent agent,
+            Map<String, MemoryControlProcess> controlProcesses,
+            RobotLink link,
+            GatewayTap tap) {}
 
     private final Config config;
     private final RobotHost host;
     private final RobotRecorder recorder;
+    private final Map<String, ByteString> installedModels = new TreeMap<>();
+    private boolean supportsComponents = true;
     private Optional<Boot> boot = Optional.empty();
     private boolean linkUp = true;
     /** Has one element per cut, so a name can occur more than once. */
@@ -81,8 +86,20 @@ public final class SimulatedRobot {
     public SimulatedRobot(Config config, LongSupplier referenceClock, RobotHost host) {
         this.config = config;
         this.host = host;
-        recorder = new RobotRecorder(
-                config.name(), ModelDigests.toModelId(config.computeInstalledDigest()), referenceClock, host);
+        recorder = new RobotRecorder(config.name(), referenceClock, host);
+        addComponent(Components.MAIN, config.installedModel());
+    }
+
+    /** Installs a further component. Only those that are added have a history. Call it while no agent runs. */
+    public void addComponent(String component, ByteString installedModel) {
+        installedModels.put(component, installedModel);
+        recorder.addComponent(
+                component, ModelDigests.toModelId(ModelDigests.computeDigest(installedModel.toByteArray())));
+    }
+
+    /** Sets whether further agents offer components to the gateways. One of release 9eedafde does not. */
+    public void setComponentSupport(boolean supported) {
+        supportsComponents = supported;
     }
 
     /** Starts an agent in a new process, on {@code eventLoop} of that process. */
@@ -92,8 +109,10 @@ public final class SimulatedRobot {
                 environment.getNetwork(), eventLoop, host::admitConnection, config.link(), random, linkUp);
         link.setCutGateways(cutGateways);
         GatewayTap tap = new GatewayTap(link, recorder, random);
-        MemoryControlProcess controlProcess = new MemoryControlProcess(eventLoop, new SwitchObserver());
-        host.findDeadlineLoop().ifPresent(controlProcess::setDeadlineLoop);
+        if (!supportsComponents) {
+            tap.hideComponentSupport();
+        }
+        Map<String, MemoryControlProcess> controlProcesses = new TreeMap<>();
         Executor worker = environment.createWorker("disk");
         stateLoaded = false;
         stateUnread = false;
@@ -103,9 +122,15 @@ public final class SimulatedRobot {
             stateUnread = storage.hasUnreadState();
             stateLoaded = !storage.needsInstalledModel();
             ModelStore store = ModelStore.openDespiteErrors(environment.getDisk());
-            String installedDigest = config.computeInstalledDigest();
-            if (storage.needsInstalledModel()) {
-                store.importModel(installedDigest, config.installedModel().newInput());
+            ComponentStates states = new ComponentStates(storage, eventLoop);
+            Map<String, String> installedDigests = new TreeMap<>();
+            for (Map.Entry<String, ByteString> installed : installedModels.entrySet()) {
+                String digest = ModelDigests.computeDigest(installed.getValue().toByteArray());
+                installedDigests.put(installed.getKey(), digest);
+                if (states.openStorage(installed.getKey()).needsInstalledModel()) {
+                    stateLoaded = false;
+                    store.importModel(digest, installed.getValue().newInput());
+                }
             }
             stateLoaded = true;
             ModelSource modelSource = new DownloadingModelSource(new ModelDownloader.Context(
@@ -114,7 +139,11 @@ public final class SimulatedRobot {
                     eventLoop,
                     tap,
                     random,
-                    new AgentConfig(config.gateways(), installedDigest),
+                    new AgentConfig(
+                            config.gateways(),
+                            installedDigests,
+                            AgentConfig.DEFAULT_SPOOL_CAPACITY_BYTES,
+                            AgentConfig.DEFAULT_REVERT_TIMEOUT),
                     new AgentPorts(
                             storage,
                             new AdmittedModelSource(
@@ -122,11 +151,10 @@ public final class SimulatedRobot {
                                     store,
                                     eventLoop,
                                     download -> host.admitDownload(download, recorder.isCanary())),
-                            component -> component.equals(Components.MAIN)
-                                    ? controlProcess
-                                    : new MemoryControlProcess(eventLoop, digest -> config.switchTime()),
+                            component -> controlProcesses.computeIfAbsent(
+                                    component, absent -> createControlProcess(eventLoop, component)),
                             config.verifier()));
-            boot = Optional.of(new Boot(eventLoop, agent, controlProcess, link, tap));
+            boot = Optional.of(new Boot(eventLoop, agent, controlProcesses, link, tap));
             recorder.recordAgentRunning(true);
             agent.start();
         } catch (IOException e) {
@@ -137,11 +165,9 @@ public final class SimulatedRobot {
     /** Records that the caller has killed the robot's process, and the control process with it. */
     public void recordCrash() {
         if (boot.isPresent()) {
-            boot.get().controlProcess().setDeadlineLoop(null);
+            boot.get().controlProcesses().values().forEach(process -> process.setDeadlineLoop(null));
             boot = Optional.empty();
             recorder.recordAgentRunning(false);
-            recorder.recordSwitchStarted(0);
-            recorder.recordSwitchCompleted(0);
         }
     }
 
@@ -226,8 +252,12 @@ public final class SimulatedRobot {
     }
 
     public void crashControlProcess() {
-        recorder.recordControlProcessCrash();
-        boot.ifPresent(current -> current.controlProcess().crash());
+        crashControlProcess(Components.MAIN);
+    }
+
+    public void crashControlProcess(String component) {
+        recorder.recordControlProcessCrash(component);
+        boot.map(current -> current.controlProcesses().get(component)).ifPresent(MemoryControlProcess::crash);
     }
 
     /** Returns true if the latest start has read the agent's state, or has installed the first model. */
@@ -266,6 +296,12 @@ public final class SimulatedRobot {
         return recorder.getHistory();
     }
 
+    private MemoryControlProcess createControlProcess(EventLoop eventLoop, String component) {
+        MemoryControlProcess process = new MemoryControlProcess(eventLoop, new SwitchObserver(component));
+        host.findDeadlineLoop().ifPresent(process::setDeadlineLoop);
+        return process;
+    }
+
     /** Each robot starts at another gateway, as the daemon does. */
     private List<NodeAddress> listModelServers() {
         List<NodeAddress> servers = new ArrayList<>(config.gateways());
@@ -275,15 +311,21 @@ public final class SimulatedRobot {
     }
 
     private final class SwitchObserver implements MemoryControlProcess.Observer {
+        private final String component;
+
+        SwitchObserver(String component) {
+            this.component = component;
+        }
+
         @Override
         public Duration onSwitchStarted(@Nullable String digest) {
-            recorder.recordSwitchStarted(ModelDigests.toModelId(requireNonNullElse(digest, "")));
+            recorder.recordSwitchStarted(component, ModelDigests.toModelId(requireNonNullElse(digest, "")));
             return config.switchTime();
         }
 
         @Override
         public void onSwitchCompleted(@Nullable String digest) {
-            recorder.recordSwitchCompleted(ModelDigests.toModelId(requireNonNullElse(digest, "")));
+            recorder.recordSwitchCompleted(component, ModelDigests.toModelId(requireNonNullElse(digest, "")));
         }
     }
 }

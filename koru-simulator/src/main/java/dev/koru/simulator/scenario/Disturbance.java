@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxModelAge the time since that switch until which it is affected, or null for no limit
  * @param carryOver the time for which an effect outlasts a robot's revert
  * @param oldModelOnly whether scripted nuisance spares the robots that run the candidate
+ * @param component the component whose candidate has the effect, or null for the scenario's first
+ * @param withComponent the effect also needs the candidate of this component, unless it is null
  */
 public record Disturbance(
         Kind kind,
@@ -45,7 +47,9 @@ public record Disturbance(
         @Nullable Duration maxModelAge,
         Duration carryOver,
         boolean oldModelOnly,
-        Link link) {
+        Link link,
+        @Nullable String component,
+        @Nullable String withComponent) {
 
     public Disturbance {
         metrics = MetricTable.normalizeNames(metrics);
@@ -101,7 +105,9 @@ public record Disturbance(
                 null,
                 Duration.ZERO,
                 false,
-                Link.ROBOT);
+                Link.ROBOT,
+                null,
+                null);
     }
 
     /** Returns an outage of the uplinks of this disturbance's sites, from {@code lead} before its onset. */
@@ -128,7 +134,9 @@ public record Disturbance(
                 null,
                 Duration.ZERO,
                 false,
-                Link.UPLINK);
+                Link.UPLINK,
+                null,
+                null);
     }
 
     /** What happens to an affected robot. */

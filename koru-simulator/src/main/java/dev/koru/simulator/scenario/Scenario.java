@@ -2,13 +2,16 @@ package dev.koru.simulator.scenario;
 
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.StageSpec;
+import dev.koru.protocol.Components;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A fleet, its nuisance and the effect of a candidate model, for live and virtual-time runs.
  *
  * @param metrics the metrics that robots report besides the built-in ones
+ * @param components the concurrent rollouts; empty for one of the main component
  * @param effects disturbances that apply to a robot only while it runs the candidate model
  * @param scriptedNuisance disturbances that apply whichever model a robot runs
  */
@@ -19,6 +22,7 @@ public record Scenario(
         List<CustomMetric> metrics,
         Nuisance nuisance,
         History history,
+        List<Component> components,
         List<Disturbance> effects,
         List<Disturbance> scriptedNuisance,
         Rollout rollout,
@@ -27,6 +31,24 @@ public record Scenario(
 
     public MetricTable createMetricTable() {
         return new MetricTable(rates, metrics);
+    }
+
+    /** Returns at least one component. Its position in the list is its index. */
+    public List<Component> listComponents() {
+        return components.isEmpty() ? List.of(new Component(Components.MAIN_DISPLAY_NAME, Duration.ZERO)) : components;
+    }
+
+    /** Returns the index of the component {@code name}, which is 0 for null and -1 for an unknown name. */
+    public int getComponentIndex(@Nullable String name) {
+        return name == null
+                ? 0
+                : listComponents().stream().map(Component::name).toList().indexOf(name);
+    }
+
+    /** Returns the component whose releases a live run scripts and measures: that of the effects. */
+    public Component getMeasuredComponent() {
+        return listComponents()
+                .get(effects.isEmpty() ? 0 : getComponentIndex(effects.get(0).component()));
     }
 
     /** Returns the number of stages that a trial runs. */
@@ -51,6 +73,23 @@ public record Scenario(
     public record History(Duration duration, boolean drawn, List<Disturbance> disturbances) {
         public History {
             Checks.requireAtMost("duration", duration, Duration.ofDays(90));
+        }
+    }
+
+    /**
+     * One of several rollouts with the same spec.
+     *
+     * @param name the component's display name
+     * @param start the time from the end of the warm-up to the start of the rollout
+     */
+    public record Component(String name, Duration start) {
+        public Component {
+            Checks.require(Components.isValidName(name), "name must have " + Components.NAME_RULE);
+            Checks.requireAtMost("start", start, Duration.ofDays(30));
+        }
+
+        public String getWireName() {
+            return Components.toWireName(name);
         }
     }
 

@@ -1,9 +1,12 @@
 package dev.koru.simulator.scenario;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.koru.protocol.Components;
 import dev.koru.simulator.scenario.Disturbance.Kind;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -26,9 +29,11 @@ final class ScenarioValidator {
         ScenarioValidator validator = new ScenarioValidator(scenario, tree, defaults);
         validator.checkFleet();
         validator.checkMetrics();
+        validator.checkComponents();
         validator.checkEvaluation();
         validator.checkDisturbances("effects", scenario.effects(), "old_model_only");
-        validator.checkDisturbances("scripted_nuisance", scenario.scriptedNuisance(), "carry_over");
+        validator.checkDisturbances(
+                "scripted_nuisance", scenario.scriptedNuisance(), "carry_over", "component", "with_component");
         validator.checkDisturbances(
                 "history.disturbances",
                 scenario.history().disturbances(),
@@ -37,7 +42,9 @@ final class ScenarioValidator {
                 "min_model_age",
                 "max_model_age",
                 "carry_over",
-                "old_model_only");
+                "old_model_only",
+                "component",
+                "with_component");
     }
 
     private void checkFleet() {
@@ -79,6 +86,32 @@ final class ScenarioValidator {
         requireEventMetrics("nuisance.cohort_shocks", nuisance.cohortShocks().metrics());
         requireEventMetrics("nuisance.faulty_robots", nuisance.faultyRobots().metrics());
         requireEventMetrics("nuisance.blocked_aisles", nuisance.blockedAisles().metrics());
+    }
+
+    private void checkComponents() {
+        List<String> names =
+                scenario.listComponents().stream().map(Scenario.Component::name).toList();
+        Checks.require(Set.copyOf(names).size() == names.size(), "components has a name twice: " + names);
+        Checks.requireRange(
+                "the number of components beside main",
+                names.size() - (names.contains(Components.MAIN_DISPLAY_NAME) ? 1 : 0),
+                0,
+                Components.MAX_COUNT - 1);
+        for (int index = 0; index < scenario.effects().size(); index++) {
+            Disturbance effect = scenario.effects().get(index);
+            for (String name : Stream.of(effect.component(), effect.withComponent())
+                    .filter(Objects::nonNull)
+                    .toList()) {
+                Checks.require(
+                        names.contains(name),
+                        "effects[%d] names the component '%s', but components has %s".formatted(index, name, names));
+            }
+            Checks.require(
+                    effect.withComponent() == null
+                            || scenario.getComponentIndex(effect.withComponent())
+                                    != scenario.getComponentIndex(effect.component()),
+                    "effects[%d].with_component must differ from its component".formatted(index));
+        }
     }
 
     private void checkEvaluation() {

@@ -1,5 +1,8 @@
 package dev.koru.simulator.worker;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.koru.protocol.Components;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.runtime.EventLoop;
 import dev.koru.simulator.fleet.SiteSimulation;
@@ -9,7 +12,9 @@ import dev.koru.simulator.wire.FleetEvent;
 import dev.koru.simulator.wire.RobotHistory;
 import dev.koru.simulator.worker.WorkerMetrics.CountedFlag;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
@@ -31,6 +36,7 @@ final class RobotDriver implements RobotHost {
     private final WorkerMetrics metrics;
     private final RobotFactory factory;
     private final SimulatedRobot robot;
+    private final String measuredComponent;
     private final SignalTracer tracer;
     private final ReportGenerator generator;
     private final CountedFlag connected;
@@ -62,6 +68,12 @@ final class RobotDriver implements RobotHost {
         metrics = factory.metrics();
         this.factory = factory;
         robot = new SimulatedRobot(factory.createConfig(robotIndex), factory.clock(), this);
+        factory.installedModels().forEach((component, content) -> {
+            if (!component.equals(Components.MAIN)) {
+                robot.addComponent(component, content);
+            }
+        });
+        measuredComponent = factory.model().getScenario().getMeasuredComponent().getWireName();
         generator = new ReportGenerator(new CustomReadings(factory.model().getMetrics(), site, robotIndex));
         tracer = new SignalTracer(robotIndex, metrics.signals::add);
         connected = new CountedFlag(metrics.connectedRobots);
@@ -137,7 +149,7 @@ final class RobotDriver implements RobotHost {
 
     void crashControlProcess(long timeMillis) {
         tracer.addCrash(timeMillis);
-        shard.scheduleEffect(timeMillis, robot::crashControlProcess);
+        shard.scheduleEffect(timeMillis, () -> robot.crashControlProcess(measuredComponent));
     }
 
     void applyEvent(long timeMillis, FleetEvent event) {
@@ -184,8 +196,18 @@ final class RobotDriver implements RobotHost {
         site.setCandidateRunning(robotIndex, onCandidate.isSet() && shard.isCandidateScripted());
     }
 
+    /** The top level is the measured component, and the others have their display names. */
     RobotHistory getHistory() {
-        return robot.getHistory().toBuilder().setRobotIndex(robotIndex).build();
+        RobotHistory main = robot.getHistory();
+        Map<String, RobotHistory> histories = new HashMap<>(main.getComponentHistoriesMap());
+        histories.put(
+                Components.MAIN_DISPLAY_NAME,
+                main.toBuilder().clearComponentHistories().clearReports().build());
+        return requireNonNull(histories.remove(Components.toDisplayName(measuredComponent))).toBuilder()
+                .putAllComponentHistories(histories)
+                .setReports(main.getReports())
+                .setRobotIndex(robotIndex)
+                .build();
     }
 
     @Override
@@ -205,9 +227,11 @@ final class RobotDriver implements RobotHost {
     }
 
     @Override
-    public void onModelRunning(long modelId) {
-        runningModelId = modelId;
-        refreshCandidate();
+    public void onModelRunning(String component, long modelId) {
+        if (component.equals(measuredComponent)) {
+            runningModelId = modelId;
+            refreshCandidate();
+        }
     }
 
     @Override

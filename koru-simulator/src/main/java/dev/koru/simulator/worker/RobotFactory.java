@@ -1,8 +1,11 @@
 package dev.koru.simulator.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.koru.agent.fencing.SignatureVerifier;
 import dev.koru.netty.SystemEnvironment;
+import dev.koru.protocol.Components;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.Network;
 import dev.koru.runtime.NodeAddress;
@@ -35,6 +38,7 @@ import java.util.stream.Stream;
  *
  * @param keyPair shared by the certificates of a worker's robots, which halves the time to issue them
  * @param range the robots of this worker
+ * @param installedModels by the wire name of the component
  * @param deadlineLoop ends the leases of all control processes, and does nothing else
  */
 record RobotFactory(
@@ -46,7 +50,7 @@ record RobotFactory(
         RobotRange range,
         List<NodeAddress> gateways,
         Map<String, String> regionsByGateway,
-        ByteString installedModel,
+        Map<String, ByteString> installedModels,
         LongSupplier clock,
         WorkerMetrics metrics,
         EventLoop deadlineLoop,
@@ -82,7 +86,7 @@ record RobotFactory(
         return new SimulatedRobot.Config(
                 layout.getRobotName(robotIndex),
                 gateways,
-                installedModel,
+                requireNonNull(installedModels.get(Components.MAIN)),
                 verifier,
                 getSettings().switchTime(),
                 new LinkModel(

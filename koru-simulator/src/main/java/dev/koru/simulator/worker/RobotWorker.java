@@ -150,7 +150,7 @@ public final class RobotWorker implements ConnectionListener<CoordinatorMessage>
                 assignment.getGatewaysList().stream()
                         .collect(Collectors.toMap(
                                 WorkerAssignment.Gateway::getName, WorkerAssignment.Gateway::getRegion)),
-                assignment.getInstalledModel(),
+                assignment.getInstalledModelsMap(),
                 clock,
                 metrics,
                 environment.createEventLoop("lease-deadlines"),
@@ -225,8 +225,11 @@ public final class RobotWorker implements ConnectionListener<CoordinatorMessage>
 
     /** Keeps the earlier events that tell whether the robot is reachable. Only seeded runs check the status times. */
     private static RobotHistory trimHistory(RobotHistory history, long sinceMillis) {
-        return history.toBuilder()
-                .clearStatusMillis()
+        RobotHistory.Builder trimmed = history.toBuilder();
+        history.getComponentHistoriesMap()
+                .forEach((component, nested) ->
+                        trimmed.putComponentHistories(component, trimHistory(nested, sinceMillis)));
+        return trimmed.clearStatusMillis()
                 .clearEvents()
                 .addAllEvents(history.getEventsList().stream()
                         .filter(event ->

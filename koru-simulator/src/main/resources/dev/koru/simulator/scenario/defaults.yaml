@@ -54,19 +54,22 @@ history:
     - {kind: rate, metrics: [all], factor: 1, added_per_hour: 0, ramp: 0s, mean_interval: 5s, probability: 1,
        time_fraction: 1, scope: fleet, name: null, drawn_from: canaries, site_fraction: 1, robot_fraction: 1,
        max_robots: null, stage: 1, onset: 0s, duration: null, min_model_age: 0s, max_model_age: null, carry_over: 0s,
-       old_model_only: false, link: robot}
+       old_model_only: false, link: robot, component: null, with_component: null}
+
+components:
+  - {name: null, start: 0s}
 
 effects:
   - {kind: rate, metrics: [takeover], factor: 1, added_per_hour: 0, ramp: 0s, mean_interval: 5s, probability: 1,
      time_fraction: 1, scope: fleet, name: null, drawn_from: canaries, site_fraction: 1, robot_fraction: 1,
      max_robots: null, stage: 1, onset: 0s, duration: null, min_model_age: 0s, max_model_age: null, carry_over: 0s,
-     old_model_only: false, link: robot}
+     old_model_only: false, link: robot, component: null, with_component: null}
 
 scripted_nuisance:
   - {kind: rate, metrics: [all], factor: 1, added_per_hour: 0, ramp: 0s, mean_interval: 5s, probability: 1,
      time_fraction: 1, scope: fleet, name: null, drawn_from: canaries, site_fraction: 1, robot_fraction: 1,
      max_robots: null, stage: 1, onset: 0s, duration: null, min_model_age: 0s, max_model_age: null, carry_over: 0s,
-     old_model_only: false, link: robot}
+     old_model_only: false, link: robot, component: null, with_component: null}
 
 rollout:
   stages: []
