@@ -103,7 +103,16 @@ final class Component {
                 .toList();
     }
 
+    void prepareUpdate(DirectiveUpdate update) {
+        supervisor.prepareUpdate(projectUpdate(update));
+    }
+
     void onDirectiveUpdate(DirectiveUpdate update) {
+        supervisor.onDirectiveUpdate(projectUpdate(update));
+        attributor.applyDesiredState(supervisor.getDesiredState());
+    }
+
+    private DirectiveUpdate projectUpdate(DirectiveUpdate update) {
         DirectiveUpdate.Builder projection = update.toBuilder().clearRevertOrders();
         update.getRevertOrdersList().stream()
                 .filter(order -> order.getComponent().equals(name))
@@ -111,8 +120,7 @@ final class Component {
         if (update.hasDirective()) {
             projection.setDirective(projectDirective(update.getDirective()));
         }
-        supervisor.onDirectiveUpdate(projection.build());
-        attributor.applyDesiredState(supervisor.getDesiredState());
+        return projection.build();
     }
 
     /** Another component's grant is only a directive, because its nonce answers no request of this one. */

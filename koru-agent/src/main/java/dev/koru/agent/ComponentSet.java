@@ -1,5 +1,6 @@
 package dev.koru.agent;
 
+import dev.koru.agent.fencing.RequirementArbiter;
 import dev.koru.agent.fencing.ComponentPorts;
 import dev.koru.agent.fencing.ModelSupervisor;
 import dev.koru.agent.model.SharedModelSource;
@@ -46,6 +47,7 @@ final class ComponentSet {
     private final ComponentStates states;
     private final SharedModelSource models;
     private final SortedMap<String, Component> components = new TreeMap<>();
+    private final RequirementArbiter arbiter = new RequirementArbiter();
     private final Component main;
 
     /** False while the cluster's gateways may reject a status or a summary with several components. */
@@ -121,6 +123,7 @@ final class ComponentSet {
             registerComponents(update.getDirective());
         }
         update.getRevertOrdersList().forEach(order -> registerComponent(order.getComponent()));
+        prepareUpdate(update);
         getComponents().forEach(component -> component.onDirectiveUpdate(update));
     }
 
@@ -128,6 +131,7 @@ final class ComponentSet {
         if (isCurrent(grant.getDirective())) {
             registerComponents(grant.getDirective());
         }
+        prepareUpdate(DirectiveUpdate.newBuilder().setDirective(grant.getDirective()).build());
         getComponents().forEach(component -> component.onGrant(grant));
     }
 
@@ -162,6 +166,17 @@ final class ComponentSet {
     /** Returns the present status of all components, for the robot's operator. */
     RobotStatus createLocalStatus() {
         return combineStatuses(component -> component.getSupervisor().getStatus(), components.keySet());
+    }
+
+    /** A dependent that acted first could leave its model, for lack of the version that the same directive gives another component. */
+    private void prepareUpdate(DirectiveUpdate update) {
+        Directive directive = update.getDirective();
+        if (directive.getComponentsCount() > 0
+                && components.keySet().stream()
+                        .map(name -> Components.getDesiredState(directive, name))
+                        .anyMatch(desired -> desired.getKnownGood().getRequiredVersionsCount() > 0)) {
+            getComponents().forEach(component -> component.prepareUpdate(update));
+        }
     }
 
     private Set<String> getPublishedNames() {
@@ -217,7 +232,7 @@ final class ComponentSet {
                 states.openStorage(name),
                 models.openSource(name),
                 ports.controlProcesses().apply(name),
-                ports.verifier());
+                ports.verifier(), arbiter);
         Component component = new Component(eventLoop, random, config, componentPorts, listener);
         components.put(name, component);
         if (started) {

@@ -68,6 +68,7 @@ public final class SimulatedRobot {
     public final Map<String, MemoryControlProcess> componentControls = new HashMap<>();
 
     public final Map<String, List<String>> componentSwitches = new HashMap<>();
+    public final Map<String, Duration> componentSwitchTimes = new HashMap<>();
     public List<String> retainedDigests = List.of();
     public final Map<String, List<String>> baseDigestsByModel = new HashMap<>();
 
@@ -161,7 +162,7 @@ public final class SimulatedRobot {
         List<String> switches = componentSwitches.computeIfAbsent(component, name -> new ArrayList<>());
         componentControls.put(component, new MemoryControlProcess(eventLoop, digest -> {
             switches.add(digest);
-            return switchTime;
+            return componentSwitchTimes.getOrDefault(component, switchTime);
         }));
         return componentControls.get(component);
     }

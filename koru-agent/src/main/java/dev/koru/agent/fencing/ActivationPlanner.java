@@ -27,6 +27,7 @@ final class ActivationPlanner {
     private final RetryPolicy retryPolicy;
     private final ModelStager stager;
     private final FallbackStager fallbackStager;
+    private final RequirementGuard requirements;
     private final ModelSource modelSource;
     private final KnownGoodVerification knownGoodVerification;
 
@@ -45,6 +46,7 @@ final class ActivationPlanner {
         this.retryPolicy = retryPolicy;
         stager = new ModelStager(eventLoop, ports, state, onChange);
         fallbackStager = new FallbackStager(state, new ModelStager(eventLoop, ports, state, onChange));
+        requirements = new RequirementGuard(ports, state, () -> directive.getDesired(), onChange);
         modelSource = ports.modelSource();
         knownGoodVerification = new KnownGoodVerification(eventLoop, state);
     }
@@ -56,6 +58,10 @@ final class ActivationPlanner {
 
     void onKnownGoodFailed() {
         knownGoodVerification.recordFailure();
+    }
+
+    RequirementGuard getRequirements() {
+        return requirements;
     }
 
     Directive getDirective() {
@@ -176,6 +182,9 @@ final class ActivationPlanner {
                 || knownGoodVerification.findDueModel(directive.getDesired()).isPresent()) {
             return Condition.CONDITION_DOWNLOADING;
         }
+        if (requirements.findConflict(target.getDigest()).isPresent()) {
+            return Condition.CONDITION_INCOMPATIBLE;
+        }
         return directive.getDesired().getFrozen() && state.getKnownGoodDigest() != null
                 ? Condition.CONDITION_FROZEN
                 : null;
@@ -211,6 +220,9 @@ final class ActivationPlanner {
             condition = Condition.CONDITION_SUSPENDED;
         }
         Optional<Diagnosis> blocked = Optional.ofNullable(condition).map(ActivationPlanner::describeCondition);
+        if (target != null && condition == Condition.CONDITION_INCOMPATIBLE) {
+            return requirements.findConflict(target.getDigest()).map(cause -> new Diagnosis(Condition.CONDITION_INCOMPATIBLE, cause));
+        }
         return stager.findProblem().or(() -> blocked).or(fallbackStager::findProblem);
     }
 

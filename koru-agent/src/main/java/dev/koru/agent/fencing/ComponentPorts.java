@@ -10,4 +10,5 @@ public record ComponentPorts(
         StateStorage storage,
         ModelSource modelSource,
         ControlProcess controlProcess,
-        SignatureVerifier verifier) {}
+        SignatureVerifier verifier,
+ RequirementArbiter arbiter) {}

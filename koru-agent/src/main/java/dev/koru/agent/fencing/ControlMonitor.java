@@ -27,6 +27,7 @@ final class ControlMonitor {
     private boolean revertPending;
 
     private boolean revertOverdue;
+    private boolean inService = true;
 
     ControlMonitor(EventLoop eventLoop, ControlProcess control, Duration revertTimeout) {
         this.eventLoop = eventLoop;
@@ -63,8 +64,10 @@ final class ControlMonitor {
                 : control.findProblem();
     }
 
-    void applyAssignment(ModelAssignment next) {
-        boolean wasInService = assignment == null || assignment.fallbackDigest() != null || assignment.permit() != null;
+    /** With {@code waiting}, the lack of a model lasts only until another component has switched, and needs no safe stop. */
+    void applyAssignment(ModelAssignment next, boolean waiting) {
+        boolean wasInService = inService;
+        inService = waiting || next.fallbackDigest() != null || next.permit() != null;
         String nextDigest =
                 next.permit() == null ? next.fallbackDigest() : next.permit().digest();
         if (!Objects.equals(nextDigest, assignedDigest)) {
@@ -77,7 +80,7 @@ final class ControlMonitor {
             control.applyAssignment(next);
         }
 
-        if (wasInService && next.fallbackDigest() == null && next.permit() == null) {
+        if (wasInService && !inService) {
             control.stopSafely(ControlProcess.NO_MODEL_REASON);
         }
         revertPending = (revertPending || reverts) && control.isSwitchPending();

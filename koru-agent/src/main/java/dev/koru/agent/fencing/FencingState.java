@@ -1,5 +1,6 @@
 package dev.koru.agent.fencing;
 
+import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.agent.storage.Activation;
 import dev.koru.agent.storage.AgentState;
 import dev.koru.agent.storage.AgentStateOrBuilder;
@@ -161,6 +162,21 @@ final class FencingState {
 
     boolean isHeld(String digest) {
         return HoldRules.blocksModel(state, digest);
+    }
+
+    void demoteKnownGood(String fallbackDigest) {
+        AgentState.Builder next = state.toBuilder();
+        state.getFallbacksList().stream()
+                .filter(slot -> slot.getDigest().equals(fallbackDigest))
+                .findFirst()
+                .ifPresent(fallback -> ModelSlots.demoteKnownGood(next, fallback));
+        updateState(next);
+    }
+
+    void recordPossibleDependents(List<ModelManifest> models) {
+        if (!models.equals(state.getPossibleDependentsList())) {
+            updateState(state.toBuilder().clearPossibleDependents().addAllPossibleDependents(models));
+        }
     }
 
     void discardKnownGood() {

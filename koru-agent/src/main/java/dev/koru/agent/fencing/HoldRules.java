@@ -90,22 +90,18 @@ final class HoldRules {
     /** Replaces a held known-good model, as soon as the robot has a fallback for it. */
     static void applyHolds(AgentState.Builder state) {
         if (blocksModel(state, state.getKnownGood().getDigest())) {
-            findFallback(state).ifPresent(fallback -> {
-                ModelSlot held = state.getKnownGood();
-                ModelSlots.replaceKnownGood(state, Optional.of(fallback));
-                state.setPrevious(held);
-            });
+            streamUsableFallbacks(state).findFirst().ifPresent(fallback -> ModelSlots.demoteKnownGood(state, fallback));
         }
     }
 
-    private static Optional<ModelSlot> findFallback(AgentStateOrBuilder state) {
-        List<ModelSlot> usable = state.getFallbacksList().stream()
+    /** Returns the fallbacks that may replace a known-good model that is not revoked, best first. */
+    static Stream<ModelSlot> streamUsableFallbacks(AgentStateOrBuilder state) {
+        return state.getFallbacksList().stream()
                 .filter(slot -> !isRevoked(state, slot.getDigest()))
                 .filter(slot -> !slot.getOutdated() && !blocksModel(state, slot.getDigest()))
                 .filter(slot -> state.getHeldOrdersList().stream()
                         .noneMatch(order -> order.getDigest().equals(slot.getDigest())))
-                .toList();
-        return ModelSlots.selectReplacement(state, usable.stream());
+                .filter(slot -> ModelSlots.selectReplacement(state, Stream.of(slot)).isPresent());
     }
 
     private static boolean isRevoked(AgentStateOrBuilder state, String digest) {

@@ -86,7 +86,7 @@ final class ModelSlots {
     /** Creates the slot of a model that was staged under {@code directive}. */
     static ModelSlot createSlot(String digest, Directive directive) {
         ModelSlot.Builder slot = ModelSlot.newBuilder().setDigest(digest);
-        labelHardware(slot, directive);
+        labelSlot(slot, directive);
         return slot.build();
     }
 
@@ -171,7 +171,7 @@ final class ModelSlots {
             spareSlots.add(state.getPreviousBuilder());
         }
         Stream.concat(spareSlots.stream(), Stream.ofNullable(state.hasKnownGood() ? state.getKnownGoodBuilder() : null))
-                .forEach(slot -> labelHardware(slot, directive));
+                .forEach(slot -> labelSlot(slot, directive));
         DesiredState desired = directive.getDesired();
         if (!desired.hasKnownGood()) {
             return;
@@ -192,7 +192,7 @@ final class ModelSlots {
         }
     }
 
-    private static void labelHardware(ModelSlot.Builder slot, Directive directive) {
+    private static void labelSlot(ModelSlot.Builder slot, Directive directive) {
         // An earlier release recorded no revision.
         if (slot.getHardwareRevision().isEmpty()) {
             slot.setHardwareRevision(directive.getHardwareRevision());
@@ -200,6 +200,8 @@ final class ModelSlots {
         findManifest(directive.getDesired(), slot.getDigest())
                 .ifPresent(model -> slot.setOutdated(
                                 slot.getOutdated() || needsOtherFiles(model, slot.getHardwareRevision(), directive))
+                        .setVersion(model.getVersion())
+                        .putAllRequiredVersions(model.getRequiredVersionsMap())
                         .setHardwareSpecific(Releases.selectFiles(model, slot.getHardwareRevision()).stream()
                                 .anyMatch(file -> !file.getHardwareRevision().isEmpty())));
     }
@@ -273,6 +275,13 @@ final class ModelSlots {
     private static Stream<RevertOrder> streamOrders(AgentStateOrBuilder state) {
         return state.getHeldOrdersList().stream()
                 .filter(order -> RevertOrders.coversCohort(order, state.getCohortId()));
+    }
+
+    /** Makes {@code fallback} the known-good model, and keeps the present one stored. */
+    static void demoteKnownGood(AgentState.Builder state, ModelSlot fallback) {
+        ModelSlot demoted = state.getKnownGood();
+        replaceKnownGood(state, Optional.of(fallback));
+        state.setPrevious(demoted);
     }
 
     static void replaceKnownGood(AgentState.Builder state, Optional<ModelSlot> replacement) {

@@ -71,6 +71,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     private final DeadlineTimer reconcileTimer;
     private final DeadlineTimer reloadTimer;
     private final ActivationPlanner planner;
+    private final RequirementGuard requirements;
     private final HoldKeeper holds;
     private List<Hold> uploadedHolds = List.of();
     private @Nullable Lease lease;
@@ -80,6 +81,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
     private @Nullable String safePointDigest;
     private long safePointMillis;
+    private boolean started;
     private boolean stopped;
 
     public ModelSupervisor(
@@ -92,6 +94,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         retryPolicy = new RetryPolicy(eventLoop, state);
         grantRequester = new GrantRequester(eventLoop, random, listener::onGrantRequest, this::reconcile);
         planner = new ActivationPlanner(eventLoop, state, retryPolicy, ports, this::reconcile);
+        requirements = planner.getRequirements();
         holds = new HoldKeeper(state, random);
         monitor = new ControlMonitor(eventLoop, ports.controlProcess(), config.revertTimeout());
         publisher = new StatusPublisher(state, monitor, ports.storage(), listener::onStatus);
@@ -116,6 +119,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         }
         retryPolicy.start();
         ports.controlProcess().start(this);
+        started = true;
         reconcile();
     }
 
@@ -160,6 +164,11 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
     public RobotStatus getStatus() {
         return publisher.getStatus();
+    }
+
+    /** Accepts {@code update} without acting on it yet, so that the other components can first accept their parts. */
+    public void prepareUpdate(DirectiveUpdate update) {
+        planner.acceptUpdate(update);
     }
 
     public void onDirectiveUpdate(DirectiveUpdate update) {
@@ -348,7 +357,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         publisher.publishStatus(
                 planner.getStagedDigest(),
                 planner.findDownload(),
-                planner.isKnownGoodOutdated(),
+                findUnusableCause(),
                 hold.map(Hold::getHoldId).orElse(0L),
                 hold.filter(current -> target == null)
                         .map(holds::createDiagnosis)
@@ -356,13 +365,20 @@ public final class ModelSupervisor implements ControlProcess.Listener {
                         .orElse(settled ? Diagnosis.NORMAL : grantRequester.getDiagnosis()));
     }
 
+    private Optional<String> findUnusableCause() {
+        return planner.isKnownGoodOutdated()
+                ? Optional.of("the robot's release has the files of another hardware revision")
+                : requirements.findKnownGoodConflict();
+    }
+
     private void reconcile() {
-        if (stopped) {
+        if (!started || stopped) {
             return;
         }
         if (planner.isKnownGoodLost() && monitor.getRunningDigest() == null) {
             state.discardKnownGood();
         }
+        boolean compatible = requirements.selectKnownGood();
         Activation target = planner.findTarget();
         endInvalidLease(target);
         boolean preload =
@@ -371,11 +387,16 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         if (!Objects.equals(preloadDigest, safePointDigest)) {
             safePointDigest = null;
         }
-        monitor.applyAssignment(new ModelAssignment(
-                planner.isKnownGoodOutdated() ? null : state.getKnownGoodDigest(),
+        boolean usable = findUnusableCause().isEmpty();
+        boolean waiting = compatible && !usable && !planner.isKnownGoodOutdated();
+        String retainedDigest = waiting ? state.getKnownGoodDigest() : planner.findRetainedDigest();
+        ModelAssignment assignment = new ModelAssignment(
+                usable ? state.getKnownGoodDigest() : null,
                 preloadDigest,
                 lease == null ? null : lease.toPermit(),
-                lease == null && !preload ? planner.findRetainedDigest() : null));
+                lease == null && !preload ? retainedDigest : null);
+        monitor.applyAssignment(assignment, waiting);
+        requirements.recordAssignment(assignment, monitor.hasCompletedReverts());
         if (!monitor.isRevertPending()) {
             state.recordRevertPending(false);
         }
@@ -398,6 +419,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         }
         refreshStatus();
         uploadHolds(false);
+        requirements.propagateChanges();
     }
 
     private void uploadHolds(boolean repeat) {
@@ -447,7 +469,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
                 retryPolicy.onLeaseExpired(activation);
             }
             endLease();
-        } else if (lease.isOutdated(planner.getDirective())) {
+        } else if (lease.isOutdated(planner.getDirective()) || requirements.findConflict(activation.getDigest()).isPresent()) {
             endLease();
         }
     }

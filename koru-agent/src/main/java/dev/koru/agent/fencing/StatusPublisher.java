@@ -30,21 +30,19 @@ final class StatusPublisher {
         return status;
     }
 
-    /** {@code progress} applies unless the robot's disk, slots or control process have a problem. */
+    /** {@code unusableCause} says why the known-good model may not run. {@code progress} applies unless the robot's disk, slots or control process have a problem. */
     void publishStatus(
             String stagedDigest,
             Optional<DownloadStatus> download,
-            boolean knownGoodOutdated,
+            Optional<String> unusableCause,
             long holdId,
             Diagnosis progress) {
         Optional<Diagnosis> storageProblem = storage.findFailure()
                 .map(cause -> new Diagnosis(RobotStatus.Condition.CONDITION_STORAGE_FAILED, cause));
-        Diagnosis diagnosis = state.getKnownGoodDigest() == null || knownGoodOutdated
+        Diagnosis diagnosis = state.getKnownGoodDigest() == null || unusableCause.isPresent()
                 ? new Diagnosis(
                         RobotStatus.Condition.CONDITION_OUT_OF_SERVICE,
-                        (knownGoodOutdated
-                                        ? "the robot's release has the files of another hardware revision"
-                                        : ControlProcess.NO_MODEL_REASON)
+                        unusableCause.orElse(ControlProcess.NO_MODEL_REASON)
                                 + formatCause(storageProblem.orElse(progress)))
                 : findProblem(storageProblem).orElse(progress);
         RobotStatus.Builder next = RobotStatus.newBuilder().setHoldId(holdId);
