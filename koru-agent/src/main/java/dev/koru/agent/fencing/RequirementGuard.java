@@ -98,7 +98,7 @@ final class RequirementGuard implements RequirementArbiter.Member {
 
     @Override
     public List<ModelManifest> listPossibleModels() {
-        return List.copyOf(possibleModels.values());
+        return possibleModels.keySet().stream().map(this::describeModel).toList();
     }
 
     @Override

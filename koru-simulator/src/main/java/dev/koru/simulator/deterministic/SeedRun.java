@@ -316,12 +316,12 @@ public final class SeedRun {
                         .getExamples());
         if (!faults.includesWallClockJumps()) {
             Interval window = new Interval(0, endMillis);
-            robots.forEach(robot -> failures.addAll(ExactTimelines.findMismatches(
-                    robot,
-                    client.call(api -> api.robots().getTimeline(new TimelineQuery(robot.getRobotName())))
+            robots.forEach(robot -> listComponentHistories(robot).forEach((component, componentHistory) -> failures.addAll(ExactTimelines.findMismatches(
+                    componentHistory,
+                    client.call(api -> api.robots().getTimeline(new TimelineQuery(robot.getRobotName(), component)))
                             .changes(),
                     Simulation.START_TIME,
-                    window)));
+                    window))));
         }
         robots.stream()
                 .filter(robot -> failures.stream().anyMatch(failure -> failure.contains(robot.getRobotName() + " ")))
