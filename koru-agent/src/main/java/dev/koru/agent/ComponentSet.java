@@ -1,8 +1,8 @@
 package dev.koru.agent;
 
-import dev.koru.agent.fencing.RequirementArbiter;
 import dev.koru.agent.fencing.ComponentPorts;
 import dev.koru.agent.fencing.ModelSupervisor;
+import dev.koru.agent.fencing.RequirementArbiter;
 import dev.koru.agent.model.SharedModelSource;
 import dev.koru.agent.report.ReportAttributor;
 import dev.koru.agent.report.ReportSource;
@@ -131,7 +131,8 @@ final class ComponentSet {
         if (isCurrent(grant.getDirective())) {
             registerComponents(grant.getDirective());
         }
-        prepareUpdate(DirectiveUpdate.newBuilder().setDirective(grant.getDirective()).build());
+        prepareUpdate(
+                DirectiveUpdate.newBuilder().setDirective(grant.getDirective()).build());
         getComponents().forEach(component -> component.onGrant(grant));
     }
 
@@ -232,7 +233,8 @@ final class ComponentSet {
                 states.openStorage(name),
                 models.openSource(name),
                 ports.controlProcesses().apply(name),
-                ports.verifier(), arbiter);
+                ports.verifier(),
+                arbiter);
         Component component = new Component(eventLoop, random, config, componentPorts, listener);
         components.put(name, component);
         if (started) {

@@ -221,7 +221,9 @@ final class ActivationPlanner {
         }
         Optional<Diagnosis> blocked = Optional.ofNullable(condition).map(ActivationPlanner::describeCondition);
         if (target != null && condition == Condition.CONDITION_INCOMPATIBLE) {
-            return requirements.findConflict(target.getDigest()).map(cause -> new Diagnosis(Condition.CONDITION_INCOMPATIBLE, cause));
+            return requirements
+                    .findConflict(target.getDigest())
+                    .map(cause -> new Diagnosis(Condition.CONDITION_INCOMPATIBLE, cause));
         }
         return stager.findProblem().or(() -> blocked).or(fallbackStager::findProblem);
     }

@@ -11,4 +11,4 @@ public record ComponentPorts(
         ModelSource modelSource,
         ControlProcess controlProcess,
         SignatureVerifier verifier,
- RequirementArbiter arbiter) {}
+        RequirementArbiter arbiter) {}

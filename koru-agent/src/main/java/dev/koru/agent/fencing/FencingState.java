@@ -1,6 +1,5 @@
 package dev.koru.agent.fencing;
 
-import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.agent.storage.Activation;
 import dev.koru.agent.storage.AgentState;
 import dev.koru.agent.storage.AgentStateOrBuilder;
@@ -14,6 +13,7 @@ import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.Hold;
+import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.Summary;
 import java.util.ArrayList;

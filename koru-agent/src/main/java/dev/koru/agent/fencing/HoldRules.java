@@ -10,7 +10,6 @@ import dev.koru.protocol.wire.Hold;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -101,7 +100,8 @@ final class HoldRules {
                 .filter(slot -> !slot.getOutdated() && !blocksModel(state, slot.getDigest()))
                 .filter(slot -> state.getHeldOrdersList().stream()
                         .noneMatch(order -> order.getDigest().equals(slot.getDigest())))
-                .filter(slot -> ModelSlots.selectReplacement(state, Stream.of(slot)).isPresent());
+                .filter(slot ->
+                        ModelSlots.selectReplacement(state, Stream.of(slot)).isPresent());
     }
 
     private static boolean isRevoked(AgentStateOrBuilder state, String digest) {

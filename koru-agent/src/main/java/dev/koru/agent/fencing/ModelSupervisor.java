@@ -469,7 +469,8 @@ public final class ModelSupervisor implements ControlProcess.Listener {
                 retryPolicy.onLeaseExpired(activation);
             }
             endLease();
-        } else if (lease.isOutdated(planner.getDirective()) || requirements.findConflict(activation.getDigest()).isPresent()) {
+        } else if (lease.isOutdated(planner.getDirective())
+                || requirements.findConflict(activation.getDigest()).isPresent()) {
             endLease();
         }
     }

@@ -93,7 +93,8 @@ public final class RequirementArbiter {
     private List<List<ModelManifest>> listModels() {
         List<List<ModelManifest>> models = new ArrayList<>();
         if (hasRequirements()) {
-            members.values().forEach(member -> models.addAll(List.of(member.listPreferences(), member.listPossibleModels())));
+            members.values()
+                    .forEach(member -> models.addAll(List.of(member.listPreferences(), member.listPossibleModels())));
         }
         return models;
     }

@@ -62,7 +62,9 @@ final class RequirementGuard implements RequirementArbiter.Member {
         ModelAssignment.Permit permit = assignment.permit();
         // A preloaded model counts, so that it is saved before its grant is requested.
         List<String> digests = Stream.of(
-                        assignment.fallbackDigest(), assignment.preloadDigest(), permit == null ? null : permit.digest())
+                        assignment.fallbackDigest(),
+                        assignment.preloadDigest(),
+                        permit == null ? null : permit.digest())
                 .filter(Objects::nonNull)
                 .toList();
         digests.forEach(digest -> possibleModels.put(digest, describeModel(digest)));
@@ -91,7 +93,9 @@ final class RequirementGuard implements RequirementArbiter.Member {
     public List<ModelManifest> listPreferences() {
         return state.getKnownGoodDigest() == null
                 ? List.of()
-                : Stream.concat(Stream.of(state.getState().getKnownGood()), HoldRules.streamUsableFallbacks(state.getState()))
+                : Stream.concat(
+                                Stream.of(state.getState().getKnownGood()),
+                                HoldRules.streamUsableFallbacks(state.getState()))
                         .map(RequirementGuard::describeSlot)
                         .toList();
     }

@@ -128,8 +128,10 @@ class RequirementTest extends SingleRobotFixture {
         runChecked(5);
 
         cluster.publishDirective(cluster.directive.toBuilder()
-                .addComponents(ComponentState.newBuilder().setComponent(GRASPING).setDesired(createStableState(GRASP_2)))
-                .addComponents(ComponentState.newBuilder().setComponent(PERCEPTION).setDesired(createStableState(SEE_2))));
+                .addComponents(
+                        ComponentState.newBuilder().setComponent(GRASPING).setDesired(createStableState(GRASP_2)))
+                .addComponents(
+                        ComponentState.newBuilder().setComponent(PERCEPTION).setDesired(createStableState(SEE_2))));
         runChecked(5);
         robot.cyclePower();
         runChecked(5);
@@ -146,8 +148,12 @@ class RequirementTest extends SingleRobotFixture {
 
     private void revertPerception(String cause) {
         switch (cause) {
-            case "hold" -> robot.agent.placeHold(Hold.newBuilder().setComponent(PERCEPTION).build());
-            case "probe" -> cluster.publishState(PERCEPTION, createStableState(SEE_1).toBuilder().setPrefetch(SEE_2).build());
+            case "hold" ->
+                robot.agent.placeHold(Hold.newBuilder().setComponent(PERCEPTION).build());
+            case "probe" ->
+                cluster.publishState(
+                        PERCEPTION,
+                        createStableState(SEE_1).toBuilder().setPrefetch(SEE_2).build());
             case "rollback" -> cluster.publishState(PERCEPTION, createStableState(SEE_1, SEE_2));
             default -> {
                 cluster.revertOrders.add(FakeCluster.signOrder(RevertOrder.newBuilder()
@@ -194,8 +200,8 @@ class RequirementTest extends SingleRobotFixture {
                 .setComponent(component)
                 .setVersion(version)
                 .putAllRequiredVersions(requiredVersions);
-        return model.setSignature(
-                        Signatures.signModel(Requirements.formatSignedText(model.build()), FakeCluster.AUTHORITY.operator()))
+        return model.setSignature(Signatures.signModel(
+                        Requirements.formatSignedText(model.build()), FakeCluster.AUTHORITY.operator()))
                 .build();
     }
 }

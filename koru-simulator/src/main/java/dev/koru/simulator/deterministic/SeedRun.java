@@ -316,12 +316,14 @@ public final class SeedRun {
                         .getExamples());
         if (!faults.includesWallClockJumps()) {
             Interval window = new Interval(0, endMillis);
-            robots.forEach(robot -> listComponentHistories(robot).forEach((component, componentHistory) -> failures.addAll(ExactTimelines.findMismatches(
-                    componentHistory,
-                    client.call(api -> api.robots().getTimeline(new TimelineQuery(robot.getRobotName(), component)))
-                            .changes(),
-                    Simulation.START_TIME,
-                    window))));
+            robots.forEach(robot -> listComponentHistories(robot)
+                    .forEach((component, componentHistory) -> failures.addAll(ExactTimelines.findMismatches(
+                            componentHistory,
+                            client.call(api -> api.robots()
+                                            .getTimeline(new TimelineQuery(robot.getRobotName(), component)))
+                                    .changes(),
+                            Simulation.START_TIME,
+                            window))));
         }
         robots.stream()
                 .filter(robot -> failures.stream().anyMatch(failure -> failure.contains(robot.getRobotName() + " ")))
@@ -332,7 +334,8 @@ public final class SeedRun {
                         DecisionLog.isRollback(decision) && decision.actor().equals(Decision.GATE_ACTOR))
                 .toList();
         gateRollbacks.stream()
-                .filter(decision -> !fleet.isBad(decision.modelDigest()) && !followsHarmOfOtherComponent(decision, decisions))
+                .filter(decision ->
+                        !fleet.isBad(decision.modelDigest()) && !followsHarmOfOtherComponent(decision, decisions))
                 .forEach(decision -> failures.add("the gate rolled back a good model: " + decision));
         decisions.stream()
                 .filter(decision -> decision.kind() == DecisionKind.WATCH_END
@@ -365,7 +368,8 @@ public final class SeedRun {
                 .anyMatch(other -> other.kind() == DecisionKind.START
                         && other.sequence() < rollback.sequence()
                         && fleet.isBad(other.modelDigest())
-                        && !Objects.equals(components.get(other.modelDigest()), components.get(rollback.modelDigest())));
+                        && !Objects.equals(
+                                components.get(other.modelDigest()), components.get(rollback.modelDigest())));
     }
 
     /** Returns the histories by display name. */
