@@ -14,7 +14,7 @@ One machine has no round trips, loss or regions of its own. On the regional netw
 ## Set-up
 
 The layouts and scenarios are those of the first table, with `region` on every node. Traffic is tunnelled on the machines' own cores, whose speeds differ by up to a factor of 2.
-No run has [withdraw-first](withdraw-first.md). Each build ran once, with several rollouts, so old and new did not alternate three times.
+All runs predate [withdraw-first](withdraw-first.md). Each build ran once, with several rollouts, so old and new did not alternate three times.
 
 | Run | Commit; seed | Adds | Gateways | History |
 |---|---|---|---|---|

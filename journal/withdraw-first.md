@@ -2,14 +2,7 @@
 
 The gate of `9eedafde` waited for strong evidence before a probe, and then gave a third to a half of the suspected cohorts the candidate for fixed periods.
 A withdrawal is cheap and reversible, so it now needs only moderate posterior odds. Only the rollback needs a proof, and its returns end at their first events.
-
-**It is not in the product yet.** `b923f283`, `c2a7ced0`, `53b8f15a` and `2fb5e913` have the code, and the commit that adds this paragraph takes it out again. To return, it needs:
-
-1. A measured bound on false rollbacks. Only 40 good lives were run.
-2. Fewer chance withdrawals at a stage's start. In three controller tests, five or six events of a good model withdrew 180 to 400 robots within seconds,
-   and in one live run all 452 canaries stayed off a model for three minutes, from 47 s before its harm began.
-3. The unchanged tests. `IsolatedReplicaTest` (two cases), `ReverterTest`, `TokenHistoryTest` and `watch.test.js` failed. Two gate tests passed only with other seeds,
-   and several with longer timeouts; `RestartedHoldsTest` with seed 1 may show a bug in `ScopeAttribution.isExplained`.
+[The gate](../docs/gate.md#detectors-and-probes) describes the result.
 
 ## Result
 

@@ -10,5 +10,6 @@
 
 **Test.** `InterruptedConfirmationTest.takesTheCandidateArmOfALocalProbeOffGrossHarm`.
 
-**Cost.** Those probes lose one period, and their untouched cohorts. One that began under a minute ago can still draw its first period meanwhile.
-`InterruptedConfirmationTest.drawsNoFirstPeriodOfALocalProbeDuringAConfirmationOfGrossHarm` is the expected failure: three cohorts of that site return to the candidate.
+**Cost.** Those probes lose one period, and their untouched cohorts.
+A fixed-period probe that began under a minute ago can still draw its first period meanwhile. Since [withdraw-first](../withdraw-first.md), large rises have
+no such probe from feature level 7, and `InterruptedConfirmationTest.drawsNoFirstPeriodOfALocalProbeDuringAConfirmationOfGrossHarm` passes.

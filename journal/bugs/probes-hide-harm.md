@@ -7,8 +7,6 @@
 **Cause.** The detectors ignored every cohort in a probe, also in one of another metric. Long washouts, samples, accepted levels and the switch limit each left
 further cohorts on the candidate, whatever their events.
 
-**Open.** The fix and its test are part of [withdraw-first](../withdraw-first.md), which is not in the product yet.
-
 **Fix.** The posterior odds read every cohort that runs the candidate. From log odds of 12, an anomaly takes its cohorts from any probe that does not test it,
 ends a wait for harm that builds up, and ignores the switch limit. Returns end at their first events.
 

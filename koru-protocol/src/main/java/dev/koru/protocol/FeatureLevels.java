@@ -40,6 +40,11 @@ public final class FeatureLevels {
         return getCommittedLevel(settings) >= SEVENTH;
     }
 
+    /** Returns whether the gate may save probes whose periods end on events. */
+    public static boolean supportsSequentialProbes(ClusterSettings settings) {
+        return getCommittedLevel(settings) >= SEVENTH;
+    }
+
     /** Returns whether a revoked model leaves every history, even as the last fallback. */
     public static boolean supportsRevokedFallbackRemoval(ClusterSettings settings) {
         return getCommittedLevel(settings) >= SEVENTH;

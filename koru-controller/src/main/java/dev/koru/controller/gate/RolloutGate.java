@@ -158,7 +158,8 @@ final class RolloutGate implements AutoCloseable {
                 paused,
                 Rollouts.hasUnacknowledgedRollback(rollout),
                 frozenSiteIds,
-                inputs.partitions().listFreshPartitionIds());
+                inputs.partitions().listFreshPartitionIds(),
+                FeatureLevels.supportsSequentialProbes(state.getSettings()));
     }
 
     Optional<Long> findDataAgeMillis() {

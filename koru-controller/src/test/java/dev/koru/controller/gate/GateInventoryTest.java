@@ -182,7 +182,10 @@ class GateInventoryTest {
                 true,
                 null));
         cluster.runSeconds(10);
-        assertThat(listGateActions()).containsExactly("rollout.draw");
+        // Two chance events can start a probe in the hotfix.
+        assertThat(listGateActions())
+                .filteredOn(action -> !action.equals("rollout.probe"))
+                .containsExactly("rollout.draw");
     }
 
     @Test

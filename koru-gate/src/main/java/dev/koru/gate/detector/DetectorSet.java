@@ -17,6 +17,7 @@ import dev.koru.gate.detector.incident.BurstWeights;
 import dev.koru.gate.detector.incident.CusumDetector;
 import dev.koru.gate.detector.incident.FloodRule;
 import dev.koru.gate.detector.incident.GrossHarmRule;
+import dev.koru.gate.detector.incident.PosteriorDetector;
 import dev.koru.gate.state.RolloutContext;
 import dev.koru.gate.state.ScopeMapping;
 import dev.koru.protocol.BuiltInMetrics;
@@ -26,6 +27,7 @@ import java.util.List;
 public final class DetectorSet implements CountListener {
     private static final long STAGE_SAMPLE_INTERVAL_MILLIS = 10_000;
 
+    public final PosteriorDetector posteriorDetector;
     public final CusumDetector cusumDetector;
     public final CohortRule cohortRule;
     public final RateRule rateRule;
@@ -60,6 +62,7 @@ public final class DetectorSet implements CountListener {
         canaryDetector = new CanaryDetector(context);
         rateRule = new RateRule(context);
         cusumDetector = new CusumDetector(context, grossHarm, cohortRule, siteRule);
+        posteriorDetector = new PosteriorDetector(context, grossHarm);
         crashRule = new CrashRule(context);
         silenceRule = new SilenceRule(context);
         shutdownRule = new ShutdownRule(context);
@@ -87,10 +90,13 @@ public final class DetectorSet implements CountListener {
                 silenceRule,
                 shutdownRule,
                 stopLoopRule,
+                posteriorDetector,
                 cusumDetector,
                 denseDetectors);
         windowNumber = context.getTimeMillis() / CusumDetector.WINDOW_MILLIS;
         context.assignments.setListener(cohort -> {
+            context.switchTimer.updateCohort(cohort);
+            posteriorDetector.markChanged(cohort);
             cusumDetector.updateCohort(cohort);
             crashRule.markAssigned(cohort);
             silenceRule.markChanged(cohort);
@@ -101,6 +107,7 @@ public final class DetectorSet implements CountListener {
     /** Takes over what the rules of the watch need minutes or hours to collect. */
     public void inheritScores(DetectorSet previous, ScopeMapping mapping) {
         windowNumber = previous.windowNumber;
+        posteriorDetector.inheritScores(previous.posteriorDetector, mapping);
         cusumDetector.inheritScores(previous.cusumDetector, mapping);
         denseDetectors.inheritScores(previous.denseDetectors, mapping);
         silenceRule.inheritLosses(previous.silenceRule);
@@ -142,6 +149,9 @@ public final class DetectorSet implements CountListener {
             cohortRule.addEvent(cohort, metric);
             siteRule.addEvent(cohort, metric, onCandidate, inWashout);
         }
+        if (!inWashout) {
+            posteriorDetector.addEvent(cohort, metric, kind, onCandidate);
+        }
         if (onCandidate && !inWashout) {
             cusumDetector.addEvent(cohort, metric, kind);
             if (kind.isCounted()) {
@@ -162,6 +172,7 @@ public final class DetectorSet implements CountListener {
     @Override
     public void onBacklog(int cohort, long modelId, double workingSeconds) {
         if (modelId == candidateModelId) {
+            posteriorDetector.addBacklog(cohort, workingSeconds);
             cusumDetector.addBacklog(cohort, workingSeconds);
         }
     }
@@ -172,6 +183,8 @@ public final class DetectorSet implements CountListener {
         context.chartLog.onRobotChange(cohort);
         grossHarm.addEarlierTotals(cohort);
         context.assignments.extendWashout(cohort);
+        context.switchTimer.updateCohort(cohort);
+        posteriorDetector.markChanged(cohort);
         cusumDetector.checkWorkingCount(cohort);
         crashRule.markChanged(cohort);
         silenceRule.markChanged(cohort);
@@ -201,6 +214,7 @@ public final class DetectorSet implements CountListener {
             learner.refitBaselines();
         }
         if (windowEnded || refitDue) {
+            posteriorDetector.readBaselines();
             cusumDetector.updateAllCohorts();
         }
     }

@@ -206,7 +206,9 @@ public final class OfflineGate {
                 allowed,
                 conditions.paused(),
                 conditions.rollbackUnacknowledged(),
-                conditions.frozenSiteIds());
+                conditions.frozenSiteIds(),
+                conditions.freshPartitionIds(),
+                conditions.supportsSequentialProbes());
     }
 
     /** Lets the rollout continue after a rollback of some cohorts. */
@@ -282,7 +284,9 @@ public final class OfflineGate {
                 conditions.advanceAllowed(),
                 conditions.paused(),
                 unacknowledged,
-                conditions.frozenSiteIds());
+                conditions.frozenSiteIds(),
+                conditions.freshPartitionIds(),
+                conditions.supportsSequentialProbes());
     }
 
     private void restoreGate() {

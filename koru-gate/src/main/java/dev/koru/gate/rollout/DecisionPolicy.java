@@ -66,7 +66,7 @@ final class DecisionPolicy {
         this.scheduler = scheduler;
         this.evidence = evidence;
         stage = context.stage;
-        anomalyFilter = new AnomalyFilter(context);
+        anomalyFilter = new AnomalyFilter(context, detectorSet.posteriorDetector);
         grossHarm = new GrossHarmConfirmation(context, scheduler, evidence);
         canaryHarm = new CanaryConfirmation(context, scheduler, evidence);
         stages = new Stages(context, scheduler);

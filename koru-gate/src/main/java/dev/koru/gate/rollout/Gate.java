@@ -57,7 +57,7 @@ public final class Gate implements AutoCloseable {
         stage = context.stage;
         detectorSet = new DetectorSet(context);
         evidence = new EvidenceBuilder(context);
-        scheduler = new ExperimentScheduler(context, detectorSet.cusumDetector, evidence);
+        scheduler = new ExperimentScheduler(context, detectorSet, evidence);
         policy = new DecisionPolicy(context, detectorSet, scheduler, evidence);
         context.layout
                 .streamCohorts()

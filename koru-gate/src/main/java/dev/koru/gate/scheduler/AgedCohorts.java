@@ -1,75 +1,128 @@
 package dev.koru.gate.scheduler;
 
+import dev.koru.count.RobotGauge;
+import dev.koru.gate.detector.incident.FloodCounts;
+import dev.koru.gate.detector.incident.PosteriorDetector;
 import dev.koru.gate.experiment.Draw;
+import dev.koru.gate.proto.ProbeRecord;
+import dev.koru.gate.state.Assignments;
 import dev.koru.gate.state.EventLog;
+import dev.koru.gate.state.Finding;
 import dev.koru.gate.state.RolloutContext;
-import dev.koru.gate.state.WorkLog;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * The cohorts that a pooled probe leaves running, because a switch ends harm that grows with the model's age, such as a leak.
- * If only they still have the rise, a restart ends it. That does not show which model causes it, so it only lengthens the
- * next probe's washout.
+ * The few cohorts that a pooled {@link SequentialProbe} leaves running until each has shown the rise, because a switch ends harm
+ * that grows with the model's age, such as a leak. If they have the rise and the returns do not, a restart ends it. That does not
+ * show which model causes it, so it only makes the next probe test for such harm.
  */
 final class AgedCohorts {
-    /** From this {@link #computeEvidence evidence}, the rise depends on the model's age. That needs four cohorts. */
-    static final double MIN_EVIDENCE = 5;
+    private static final int COHORT_COUNT = 4;
+    static final int MIN_RISE_COUNT = 3;
+    private static final int MIN_SCOPE_COHORT_COUNT = 12;
 
-    private static final int MIN_COUNT = 4;
-    private static final int MAX_COUNT = 16;
-
-    // The bounds of one cohort's evidence, so that neither a shock nor a few unharmed cohorts decide.
-    private static final double MAX_COHORT_EVIDENCE = 1.5;
-    private static final double MIN_COHORT_EVIDENCE = -0.5;
-
+    // A cohort has the rise once its log likelihood ratio for this rate ratio reaches this. That takes three events.
     private static final double RATIO = 3;
+    private static final double MIN_SCORE = 2.3;
 
-    /** A restart may lower the rate of a good model by this factor. */
-    private static final double RESTART_BENEFIT = 1.3;
+    /** The floor of the score, so that a cohort soon shows a rise that begins later. */
+    private static final double MIN_QUIET_SCORE = -3;
 
-    private AgedCohorts() {}
+    private final SequentialProbe probe;
+    private final RolloutContext context;
+    private final ProbeRecord.Builder state;
+    private final PosteriorDetector detector;
+    private final Map<Integer, Double> scoresByCohort = new HashMap<>();
+    private long tickMillis;
 
-    /** Returns the working ones of {@code cohorts} that have run the candidate longest: at most a third, and none of a few. */
-    static List<Integer> selectCohorts(RolloutContext context, int[] cohorts, RandomGenerator random) {
-        List<Integer> working = Draw.shuffleValues(cohorts, random).stream()
-                .filter(cohort -> context.observations.getWorkingCount(cohort) > 0)
+    AgedCohorts(SequentialProbe probe, PosteriorDetector detector) {
+        this.probe = probe;
+        this.detector = detector;
+        context = probe.context;
+        state = probe.state;
+    }
+
+    /** Moves the working cohorts that have run the candidate longest out of the probe's sample, unless it has only a few. */
+    void selectCohorts(RandomGenerator random) {
+        List<Integer> working = Draw.shuffleValues(probe.streamCohorts().toArray(), random).stream()
+                .filter(cohort -> context.observations.getWorkingCount(cohort) > 0
+                        && Arrays.stream(probe.getMetrics())
+                                .allMatch(metric -> context.observations
+                                                .getCohort(cohort)
+                                                .countFloodingRobots(context.layout.getMetricId(metric))
+                                        == 0))
                 .sorted(Comparator.comparingLong(cohort -> -context.assignments.getMillisSinceSwitch(cohort)))
                 .toList();
-        int count = Math.min(MAX_COUNT, working.size() / 3);
-        return count < MIN_COUNT ? List.of() : working.subList(0, count);
-    }
-
-    /** Returns a log likelihood ratio of a rise in {@code cohorts} since {@code startMillis}, over {@code level} times their baselines. */
-    static double computeEvidence(RolloutContext context, int[] cohorts, int metric, long startMillis, double level) {
-        if (cohorts.length == 0) {
-            return 0;
+        if (working.size() >= MIN_SCOPE_COHORT_COUNT) {
+            List<Integer> aged = working.subList(0, COHORT_COUNT);
+            List<Integer> sample = probe.streamCohorts()
+                    .boxed()
+                    .filter(cohort -> !aged.contains(cohort))
+                    .toList();
+            state.clearCohorts().addAllCohorts(sample).addAllCohorts(aged).setSampleSize(sample.size());
         }
-        long sinceMillis = Math.max(startMillis, context.eventLog.getCompleteSinceMillis(metric));
-        int[] counts = new int[context.layout.getCohortCount()];
-        context.eventLog.visitEvents(
-                metric,
-                sinceMillis,
-                (timeMillis, cohort, flags) -> counts[cohort] += (flags & EventLog.COUNTED) != 0 ? 1 : 0);
-        WorkLog.Interval interval = context.workLog.getInterval(sinceMillis);
-        return Arrays.stream(cohorts)
-                .mapToDouble(cohort -> counts[cohort] * Math.log(RATIO)
-                        - (RATIO - 1)
-                                * RESTART_BENEFIT
-                                * level
-                                * context.offsets.getRate(metric, cohort)
-                                * interval.getWorkingSeconds(cohort))
-                .map(evidence -> Math.max(MIN_COHORT_EVIDENCE, Math.min(MAX_COHORT_EVIDENCE, evidence)))
-                .sum();
     }
 
-    static long computeAgeMillis(RolloutContext context, int[] cohorts, double quantile) {
-        return IntStream.of(cohorts)
-                .mapToLong(context.assignments::getMillisSinceSwitch)
-                .sorted()
-                .toArray()[(int) (quantile * cohorts.length)];
+    /** Returns whether enough of them have had the rise. */
+    boolean haveRisen() {
+        return state.getSequential().getAgedRiseCount() >= MIN_RISE_COUNT;
+    }
+
+    /** Adds an entry of the {@link EventLog}. */
+    void addEvent(int cohort, int flags) {
+        if ((flags & EventLog.COUNTED) != 0) {
+            scoresByCohort.computeIfPresent(cohort, (key, score) -> score + Math.log(RATIO));
+        }
+    }
+
+    /** Withdraws the cohorts that have shown the rise, or all if they are not {@code needed}. Returns whether it withdrew any. */
+    boolean advanceTime(boolean needed) {
+        if (state.getSampleSize() == 0) {
+            return false;
+        }
+        double seconds = tickMillis == 0 ? 0 : (double) (context.getTimeMillis() - tickMillis) / 1000;
+        tickMillis = context.getTimeMillis();
+        boolean changed = false;
+        for (int cohort : listCohorts()) {
+            double expectedCount = detector.getRates().getRate(cohort, probe.getSignal())
+                    * context.observations.getCandidate(cohort).getRobotCount(RobotGauge.WORKING)
+                    * seconds;
+            double score =
+                    Math.max(MIN_QUIET_SCORE, scoresByCohort.getOrDefault(cohort, 0.0) - (RATIO - 1) * expectedCount);
+            scoresByCohort.put(cohort, score);
+            boolean risen = score >= MIN_SCORE && !awaitsFlood(cohort);
+            if (risen) {
+                state.getSequentialBuilder()
+                        .setAgedRiseCount(state.getSequential().getAgedRiseCount() + 1);
+            }
+            if (risen || !needed || haveRisen()) {
+                context.assignments.setProbeArm(cohort, Assignments.Arm.OLD);
+                changed = true;
+            }
+        }
+        return changed;
+    }
+
+    /** Returns whether {@code cohort} may be starting to flood. It then gets a probe of its own, which the returns of the others would not replace. */
+    private boolean awaitsFlood(int cohort) {
+        FloodCounts counts = FloodCounts.readLatestCounts(context, probe.getMetric(), new int[] {cohort});
+        if (counts.isFlood()) {
+            context.findings.addFinding(
+                    Finding.ofFlood(cohort, probe.getMetric(), counts.getRate(), counts.usualRate()));
+        }
+        return counts.isEarlyRise();
+    }
+
+    private int[] listCohorts() {
+        return IntStream.range(probe.getSampleSize(), state.getCohortsCount())
+                .map(state::getCohorts)
+                .filter(cohort -> probe.hasCohort(cohort) && context.assignments.isOnCandidate(cohort))
+                .toArray();
     }
 }

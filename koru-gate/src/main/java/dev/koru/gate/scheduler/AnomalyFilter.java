@@ -1,5 +1,6 @@
 package dev.koru.gate.scheduler;
 
+import dev.koru.gate.detector.incident.PosteriorDetector;
 import dev.koru.gate.proto.DeferralsRecord;
 import dev.koru.gate.proto.DeferralsRecord.Deferral;
 import dev.koru.gate.state.EventLog;
@@ -34,6 +35,9 @@ public final class AnomalyFilter {
 
     private static final int MIN_CONTROL_EVENT_COUNT = 8;
 
+    /** The odds of a rise that the controls share fall this far below their threshold. */
+    private static final double SHARED_ODDS_MARGIN = 3;
+
     /** The latest events of a scope, back to the first of those on the candidate that raised the anomaly. */
     private static final class Run {
         int candidateCount;
@@ -41,12 +45,20 @@ public final class AnomalyFilter {
         long startMillis;
     }
 
+    /** A deferral lasts this many times as long as the run of events that raised the anomaly. */
+    private static final int DELAY_FACTOR = 3;
+
+    /** After the first stage, a withdrawal on the posterior odds costs fewer events than a longer deferral. */
+    private static final long MAX_ODDS_DELAY_MILLIS = 60_000;
+
     private final RolloutContext context;
+    private final PosteriorDetector detector;
     private final List<Deferral> deferrals = new ArrayList<>();
     private List<Deferral> savedDeferrals = List.of();
 
-    public AnomalyFilter(RolloutContext context) {
+    public AnomalyFilter(RolloutContext context, PosteriorDetector detector) {
         this.context = context;
+        this.detector = detector;
     }
 
     /** Adopts the saved deferrals. One whose step was refused remains, and the next step saves it. */
@@ -78,6 +90,8 @@ public final class AnomalyFilter {
         for (Finding anomaly : anomalies) {
             if (context.layout.isDense(anomaly.metric())
                     || anomaly.isFlood()
+                    || context.offsets.getOffset(anomaly.scope()).getRiseAgeMillis() > 0
+                    || (anomaly.hasOdds() && isMostlyProbed(anomaly.scope()))
                     || context.stage.getSchedule().isLast()) {
                 due.add(anomaly);
             } else if (!context.layout.isPooled(anomaly.scope())) {
@@ -116,6 +130,16 @@ public final class AnomalyFilter {
         context.records.writeRecord(
                 KEY, DeferralsRecord.newBuilder().addAllDeferrals(deferrals).build());
         return due;
+    }
+
+    /** The events of such a scope are from its probe's returns, which the controls do not match. */
+    private boolean isMostlyProbed(int scope) {
+        return context.streamEligible(scope)
+                        .map(cohort -> context.assignments.isProbed(cohort)
+                                ? 1
+                                : context.assignments.isOnCandidate(cohort) ? -1 : 0)
+                        .sum()
+                >= 0;
     }
 
     private static Finding toAnomaly(Deferral deferral) {
@@ -164,13 +188,22 @@ public final class AnomalyFilter {
             controlExpectedCount += rate * interval.getModelSeconds(cohort, false);
         }
         // The controls must be nearer to the candidate's level than to the baseline, on a logarithmic scale.
-        return run.controlCount >= MIN_CONTROL_EVENT_COUNT
+        boolean shared = run.candidateCount > 0
+                && run.controlCount >= MIN_CONTROL_EVENT_COUNT
                 && run.controlCount * candidateExpectedCount * Math.sqrt(anomaly.getRatio())
                         >= run.candidateCount * controlExpectedCount;
+        if (shared && anomaly.hasOdds()) {
+            int cell = detector.getCell(anomaly);
+            detector.limitOdds(cell, detector.getThreshold(cell) - SHARED_ODDS_MARGIN);
+        }
+        return shared;
     }
 
     private long computeDelayMillis(Finding anomaly, Run run) {
-        long delayMillis = 3 * (context.getTimeMillis() - run.startMillis + 1000);
+        long delayMillis = DELAY_FACTOR * (context.getTimeMillis() - run.startMillis + 1000);
+        if (anomaly.hasOdds() && context.stage.getIndex() > 0 && delayMillis > MAX_ODDS_DELAY_MILLIS) {
+            return 0;
+        }
         Experiment experiment = context.stage.getExperiment();
         boolean looksCanDecide = !context.stage.isSwapping()
                 && experiment.isDrawn()

@@ -35,7 +35,7 @@ import java.util.stream.IntStream;
  * A probe of all dense metrics at once. It takes whole sites, also for one class: among scattered cohorts, the few on the old model would take
  * over the work of all their neighbors, and a tolerated loss would look large.
  */
-final class DenseProbe extends Probe {
+final class DenseProbe extends PeriodicProbe {
     private static final long MIN_PERIOD_MILLIS = 10_000;
     private static final long MAX_PERIOD_MILLIS = 80_000;
 
@@ -140,7 +140,7 @@ final class DenseProbe extends Probe {
 
     /** This probe tests no incidents, and can last for hours. After a shift, only faulty robots still have any. */
     @Override
-    boolean yieldsTo(Finding anomaly) {
+    boolean yieldsTo(Finding anomaly, boolean dominant) {
         return !context.layout.isDense(anomaly.metric())
                 && !context.layout.isAvailability(anomaly.metric())
                 && !anomaly.isMild()

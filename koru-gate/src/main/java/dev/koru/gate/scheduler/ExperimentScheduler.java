@@ -1,14 +1,13 @@
 package dev.koru.gate.scheduler;
 
-import dev.koru.gate.design.ErrorBudget;
 import dev.koru.gate.design.Layout;
+import dev.koru.gate.detector.DetectorSet;
 import dev.koru.gate.detector.dense.DenseProbeBudget;
 import dev.koru.gate.detector.incident.CusumDetector;
 import dev.koru.gate.experiment.DenseArms;
 import dev.koru.gate.experiment.Draw;
 import dev.koru.gate.explanation.EvidenceBuilder;
 import dev.koru.gate.proto.BetRecord;
-import dev.koru.gate.proto.ProbeBudgetRecord;
 import dev.koru.gate.proto.ProbeRecord;
 import dev.koru.gate.state.Assignments;
 import dev.koru.gate.state.Finding;
@@ -25,19 +24,26 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Owns every cohort's arm. It starts, runs and ends the probes, and applies the draws of stages and swaps. A cohort is in one probe at most. */
 public final class ExperimentScheduler {
-    private static final String BUDGET_KEY = "probe-budget";
     private static final long SCHEDULED_INTERVAL_MILLIS = Duration.ofHours(20).toMillis();
 
     /** An anomaly of this ratio takes the candidate off a frozen site, although it cannot return until the freeze ends. */
     static final double FREEZE_OVERRIDING_RATIO = 8;
 
     private static final int MAX_MILD_COHORT_COUNT = 400;
+
+    /** The oldest cohorts of a scope are those in which a leak can have caused its rise. */
+    private static final double START_AGE_QUANTILE = 0.8;
+
+    /** A pooled rise of this ratio pages if a probe accepts it. */
+    private static final double LARGE_RISE_RATIO = 2.8;
 
     private final RolloutContext context;
     private final Layout layout;
@@ -52,12 +58,15 @@ public final class ExperimentScheduler {
     /** Cohorts that the current anomaly has taken from other probes. They wait too, unless its probe starts. */
     private final BitSet preemptedCohorts = new BitSet();
 
-    private ProbeBudgetRecord budget = ProbeBudgetRecord.getDefaultInstance();
+    private final ProbeBudget budget;
+    private final ScopeAttribution attribution;
     private long nextScheduleCheckMillis;
 
-    public ExperimentScheduler(RolloutContext context, CusumDetector cusumDetector, EvidenceBuilder evidence) {
+    public ExperimentScheduler(RolloutContext context, DetectorSet detectors, EvidenceBuilder evidence) {
         this.context = context;
-        this.cusumDetector = cusumDetector;
+        cusumDetector = detectors.cusumDetector;
+        budget = new ProbeBudget(context);
+        attribution = new ScopeAttribution(context, detectors.posteriorDetector, probes.values());
         this.evidence = evidence;
         layout = context.layout;
         assignments = context.assignments;
@@ -110,9 +119,7 @@ public final class ExperimentScheduler {
                         && layout.isMember(cohort, probe.state.getScope()))
                 .findFirst()
                 .ifPresent(probe -> {
-                    assignments.setProbeArm(cohort, Assignments.Arm.OLD);
-                    probe.state.addCohorts(cohort);
-                    context.setProbe(cohort, probe);
+                    probe.addCohort(cohort);
                     probe.saveState();
                 });
     }
@@ -128,11 +135,7 @@ public final class ExperimentScheduler {
         if (joining.isEmpty()) {
             return;
         }
-        joining.stream().forEach(cohort -> {
-            assignments.setProbeArm(cohort, Assignments.Arm.OLD);
-            target.state.addCohorts(cohort);
-        });
-        Map.copyOf(probes).forEach(this::addProbe);
+        joining.stream().forEach(target::addCohort);
         target.saveState();
         decision.addNotice(
                 GateStep.Notice.Kind.KIND_PROBE_STARTED,
@@ -157,6 +160,7 @@ public final class ExperimentScheduler {
                 && !decision.isFinal()) {
             nextScheduleCheckMillis = context.getTimeMillis() + CusumDetector.WINDOW_MILLIS;
             startScheduledProbe(decision);
+            AcceptedRises.endOffsets(context);
         }
     }
 
@@ -194,66 +198,128 @@ public final class ExperimentScheduler {
     /** Probes the strongest of overlapping {@code anomalies}, and reports those that it cannot probe. */
     public void startProbes(List<Finding> anomalies, Decision decision) {
         BitSet takenCohorts = new BitSet();
-        anomalies.stream()
+        for (Finding anomaly : anomalies.stream()
                 .sorted(Comparator.comparingDouble(Finding::getStrength).reversed())
-                .forEach(anomaly -> {
-                    int[] members = layout.getMembers(anomaly.scope());
-                    boolean dense = layout.isDense(anomaly.metric());
-                    if (Arrays.stream(members).anyMatch(takenCohorts::get)) {
-                        return;
-                    }
-                    preemptProbes(anomaly, decision);
-                    if (Arrays.stream(members).noneMatch(this::isUnprobedCanary)
-                            || ((dense && layout.isPooled(anomaly.scope()))
-                                    ? !isDenseProbeDue(anomaly)
-                                    : probes.values().stream()
-                                            .anyMatch(probe -> probe instanceof DenseProbe == dense
-                                                    && probe.state.getScope() == anomaly.scope()))) {
-                        return;
-                    }
-                    boolean overridesFreeze = !dense && anomaly.getRatio() >= FREEZE_OVERRIDING_RATIO;
-                    int[] cohorts = Arrays.stream(members)
-                            .filter(cohort -> isAvailable(cohort) && (overridesFreeze || !decision.isFrozen(cohort)))
-                            .toArray();
-                    if (!dense) {
-                        cusumDetector.resetScores(anomaly.scope(), anomaly.metric());
-                    }
-                    if (cohorts.length == 0 || !context.canSwitchBack()) {
-                        decision.reportAlarm(
-                                anomaly,
-                                context.canSwitchBack()
-                                        ? "The metric got worse, but a freeze window or the switch limit prevents a probe."
-                                        : "The metric got worse, but probes are off, so the cause is unknown.");
-                        return;
-                    }
-                    Probe probe = startProbe(
-                            anomaly,
-                            dense && !layout.isCohort(anomaly.scope())
-                                    ? DenseProbe.selectCohorts(
-                                            layout,
-                                            anomaly,
-                                            layout.streamCohorts()
-                                                    .filter(cohort -> isAvailable(cohort) && !decision.isFrozen(cohort))
-                                                    .toArray(),
-                                            decision.getRandom())
-                                    : anomaly.isMild() ? selectMildSample(cohorts, decision) : cohorts,
-                            false,
-                            decision);
-                    probe.streamCohorts().forEach(takenCohorts::set);
-                });
-        preemptedCohorts.clear();
+                .toList()) {
+            if (Arrays.stream(layout.getMembers(anomaly.scope())).noneMatch(takenCohorts::get)
+                    && !attribution.isExplained(anomaly)) {
+                probeAnomaly(anomaly, decision)
+                        .ifPresent(probe -> probe.streamCohorts().forEach(takenCohorts::set));
+                preemptedCohorts.clear();
+            }
+        }
+    }
+
+    /** Returns the probe that has taken cohorts for {@code anomaly}, if any has. */
+    private Optional<Probe> probeAnomaly(Finding anomaly, Decision decision) {
+        boolean clear = attribution.isClear(anomaly);
+        boolean sequential =
+                attribution.isLargeRise(anomaly) && decision.getConditions().supportsSequentialProbes();
+        if (!clear && !(sequential && context.canSwitchBack())) {
+            // A fixed probe or a page costs too much for moderate odds. They keep growing if the harm is real.
+            return Optional.empty();
+        }
+        boolean dense = layout.isDense(anomaly.metric());
+        boolean overridesFreeze = clear && !dense && anomaly.getRatio() >= FREEZE_OVERRIDING_RATIO;
+        IntPredicate mayWithdraw = cohort -> (overridesFreeze || !decision.isFrozen(cohort))
+                && ((clear && sequential) || context.hasSwitchesForDraw(cohort));
+        preemptProbes(anomaly, mayWithdraw);
+        int[] members = layout.getMembers(anomaly.scope());
+        Optional<Probe> openProbe = probes.values().stream()
+                .filter(probe -> testsAnomaly(probe, anomaly))
+                .findAny();
+        if (preemptedCohorts.isEmpty()
+                && (Arrays.stream(members)
+                                .noneMatch(cohort -> assignments.isOnCandidate(cohort) && !assignments.isProbed(cohort))
+                        || ((dense && layout.isPooled(anomaly.scope()))
+                                ? !isDenseProbeDue(anomaly)
+                                : openProbe
+                                        .filter(probe -> !(sequential && probe instanceof SequentialProbe))
+                                        .isPresent()))) {
+            return Optional.empty();
+        }
+        int[] cohorts = Arrays.stream(members)
+                .filter(cohort -> isAvailable(cohort) && mayWithdraw.test(cohort))
+                .toArray();
+        if (!dense && !anomaly.hasOdds()) {
+            cusumDetector.resetScores(anomaly.scope(), anomaly.metric());
+        }
+        if (cohorts.length == 0 || !context.canSwitchBack()) {
+            if (clear) {
+                decision.reportAlarm(
+                        anomaly,
+                        context.canSwitchBack()
+                                ? "The metric got worse, but a freeze window or the switch limit prevents a probe."
+                                : "The metric got worse, but probes are off, so the cause is unknown.");
+            }
+            return Optional.empty();
+        }
+        if (sequential && openProbe.filter(SequentialProbe.class::isInstance).isPresent()) {
+            extendProbe((SequentialProbe) openProbe.get(), cohorts, anomaly, decision);
+            return openProbe;
+        }
+        if (dense && !layout.isCohort(anomaly.scope())) {
+            cohorts = DenseProbe.selectCohorts(
+                    layout,
+                    anomaly,
+                    layout.streamCohorts()
+                            .filter(cohort -> isAvailable(cohort) && decision.canRedraw(cohort))
+                            .toArray(),
+                    decision.getRandom());
+        }
+        ProbeRecord.Builder state = ProbeRecord.newBuilder();
+        if (sequential) {
+            state.getSequentialBuilder()
+                    .setAllMetrics(anomaly.concernsAllMetrics())
+                    .setStartedByOdds(anomaly.hasOdds())
+                    .setConfirmsGrossHarm(anomaly.confirmsGrossHarm())
+                    .setClearStart(clear)
+                    .setStartedByFlood(anomaly.isFlood())
+                    .setFloodScore(anomaly.isFlood() ? RandomizedReturns.START_FLOOD_SCORE : 0);
+        }
+        return Optional.of(
+                startProbe(anomaly, anomaly.isMild() ? selectMildSample(cohorts, decision) : cohorts, state, decision));
+    }
+
+    private boolean testsAnomaly(Probe probe, Finding anomaly) {
+        if (probe instanceof SequentialProbe sequential) {
+            return !layout.isDense(anomaly.metric())
+                    && !layout.isAvailability(anomaly.metric())
+                    && !anomaly.confirmsGrossHarm()
+                    && sequential.getCell() == attribution.detector.getCell(anomaly);
+        }
+        return probe.state.getScope() == anomaly.scope()
+                && (layout.isDense(anomaly.metric())
+                        ? probe instanceof DenseProbe
+                        : probe.getMetric() == anomaly.metric());
+    }
+
+    /** Adds cohorts of its scope that {@code probe} could not take at its start. */
+    private void extendProbe(SequentialProbe probe, int[] cohorts, Finding anomaly, Decision decision) {
+        for (int cohort : cohorts) {
+            waitingCohorts.clear(cohort);
+            probe.addCohort(cohort);
+        }
+        probe.state
+                .getSequentialBuilder()
+                .setClearStart(probe.state.getSequential().getClearStart() || attribution.isClear(anomaly));
+        probe.saveState();
+        decision.addNotice(
+                GateStep.Notice.Kind.KIND_PROBE_STARTED,
+                Arrays.stream(cohorts),
+                evidence.describeFinding(anomaly),
+                "Further cohorts join an open probe, on the old model.");
     }
 
     /** Frees the suspected cohorts from the probes that matter less than {@code anomaly}. Those continue with the others. */
-    private void preemptProbes(Finding anomaly, Decision decision) {
-        preemptedCohorts.clear();
+    private void preemptProbes(Finding anomaly, IntPredicate mayWithdraw) {
         probes.values().removeIf(probe -> {
-            if (!probe.yieldsTo(anomaly)) {
+            if (!probe.yieldsTo(anomaly, attribution.dominates(anomaly, probe))) {
                 return false;
             }
-            boolean overridesFreeze = anomaly.isFlood() && anomaly.getRatio() >= FREEZE_OVERRIDING_RATIO;
-            int[] cohorts = probe.removeCohorts(cohort -> layout.isMember(cohort, anomaly.scope())
-                    && (overridesFreeze ? context.hasSwitchesForDraw(cohort) : decision.canRedraw(cohort)));
+
+            int[] cohorts =
+                    probe.removeCohorts(cohort -> layout.isMember(cohort, anomaly.scope()) && mayWithdraw.test(cohort));
             Arrays.stream(cohorts).forEach(waitingCohorts::set);
             Arrays.stream(cohorts).forEach(preemptedCohorts::set);
             boolean empty =
@@ -265,7 +331,7 @@ public final class ExperimentScheduler {
         });
     }
 
-    /** The detectors do not see probed cohorts, so a probe that can take hours leaves them some: the oldest, in which a leak shows first. */
+    /** A probe that can take hours leaves the oldest cohorts running, in which a leak shows first. */
     private int[] selectMildSample(int[] cohorts, Decision decision) {
         int[] younger = Draw.shuffleValues(cohorts, decision.getRandom()).stream()
                 .sorted(Comparator.comparingLong(assignments::getMillisSinceSwitch))
@@ -287,6 +353,9 @@ public final class ExperimentScheduler {
         if (layout.isDense(test.getMetric())) {
             DenseArms.describeArms(described, layout.getMetric(test.getMetric()), test.getCanary(), test.getControl());
         }
+        if (probe instanceof SequentialProbe sequential) {
+            described.addNotes(sequential.describeProgress());
+        }
         if (probe.state.getStopCount() > 0) {
             described.addNotes(
                     "The probe also compared the arms by %d shutdowns and restarts of robots, which these counts omit."
@@ -298,11 +367,7 @@ public final class ExperimentScheduler {
     }
 
     public void restore(Set<String> changedKeys) {
-        if (changedKeys.contains(BUDGET_KEY)) {
-            budget = context.records
-                    .readRecord(BUDGET_KEY, ProbeBudgetRecord.parser())
-                    .orElseGet(ProbeBudgetRecord::getDefaultInstance);
-        }
+        budget.restore(changedKeys);
         Records.streamKeyNumbers(changedKeys, Probe.KEY_PREFIX).forEach(this::restoreProbe);
         if (!changedKeys.isEmpty()) {
             waitingCohorts.clear();
@@ -312,38 +377,56 @@ public final class ExperimentScheduler {
     }
 
     private void restoreProbe(int number) {
-        boolean known = probes.remove(number) != null;
-        context.records
-                .readRecord(Probe.KEY_PREFIX + number, ProbeRecord.parser())
-                .ifPresent(record -> {
-                    Probe probe = Probe.fromRecord(context, number, record.toBuilder());
-                    probe.experiment.readRecords(key -> true);
-                    addProbe(number, probe);
-                    if (!known && probe instanceof IncidentProbe) {
-                        cusumDetector.resetScores(record.getScope(), record.getMetric());
-                        cusumDetector.onProbeStarted(record.getScope(), record.getCohortsList());
-                    }
-                });
-    }
-
-    private void addProbe(int number, Probe probe) {
-        probes.put(number, probe);
-        for (int cohort : probe.state.getCohortsList()) {
-            context.setProbe(cohort, probe);
-            context.stopProbeCohorts.set(cohort, probe.yieldsToOtherIncidents());
+        Probe previous = probes.remove(number);
+        Optional<ProbeRecord> record = context.records.readRecord(Probe.KEY_PREFIX + number, ProbeRecord.parser());
+        if (record.isPresent()) {
+            Probe probe = addProbe(number, record.get().toBuilder());
+            probe.experiment.readRecords(key -> true);
+            if (previous == null) {
+                notifyDetectors(probe);
+                if (probe instanceof SequentialProbe sequential) {
+                    sequential.adoptOdds();
+                }
+            }
+        } else if (previous instanceof SequentialProbe ended
+                && ended.state.getPeriodMillis() > 0
+                && ended.state.getCohortsList().stream()
+                        .anyMatch(cohort -> assignments.isOnCandidate(cohort) && !assignments.isProbed(cohort))) {
+            ended.resetOdds();
         }
     }
 
-    private boolean isUnprobedCanary(int cohort) {
-        return preemptedCohorts.get(cohort) || (assignments.isOnCandidate(cohort) && !assignments.isProbed(cohort));
+    private Probe addProbe(int number, ProbeRecord.Builder state) {
+        Probe probe = state.hasSequential()
+                ? new SequentialProbe(context, number, state, budget, attribution)
+                : layout.isDense(state.getMetric())
+                        ? new DenseProbe(context, number, state)
+                        : new FixedPeriodProbe(context, number, state);
+        probes.put(number, probe);
+        state.getCohortsList().forEach(cohort -> context.setProbe(cohort, probe));
+        return probe;
+    }
+
+    /** The slow tests keep their evidence through the brief probes of moderate odds, which can miss a small rise. */
+    private void notifyDetectors(Probe probe) {
+        if (probe instanceof IncidentProbe) {
+            cusumDetector.onProbeStarted(probe.state.getScope(), probe.state.getCohortsList());
+            if (!probe.state.getSequential().getStartedByOdds()) {
+                resetSlowTests(probe);
+            }
+        }
+    }
+
+    private void resetSlowTests(Probe probe) {
+        cusumDetector.resetScores(probe.state.getScope(), probe.getMetric());
+        cusumDetector.resetScores(probe.state.getCohortsList(), probe.getMetric());
     }
 
     /** During a swap, a cohort on the old model may run the candidate in the next period, so it is suspected too. */
     private boolean isAvailable(int cohort) {
-        return (preemptedCohorts.get(cohort)
-                        || (!assignments.isProbed(cohort)
-                                && (assignments.isOnCandidate(cohort) || assignments.isSwapped(cohort))))
-                && context.hasSwitchesForDraw(cohort);
+        return preemptedCohorts.get(cohort)
+                || (!assignments.isProbed(cohort)
+                        && (assignments.isOnCandidate(cohort) || assignments.isSwapped(cohort)));
     }
 
     private boolean isDenseProbeDue(Finding anomaly) {
@@ -363,8 +446,8 @@ public final class ExperimentScheduler {
     /** The dense detector misses harm that grows slowly, so probes also run after a day, and daily in a large fleet. */
     private void startScheduledProbe(Decision decision) {
         long lastMillis = Math.max(
-                budget.getLastScheduledProbeMillis(), context.stage.getRecord().getStartMillis());
-        double intervalFactor = budget.getLastScheduledProbeMillis() == 0 ? 1 : Math.max(1, 10 * getDenseProbeShare());
+                budget.getLastScheduledMillis(), context.stage.getRecord().getStartMillis());
+        double intervalFactor = budget.getLastScheduledMillis() == 0 ? 1 : Math.max(1, 10 * getDenseProbeShare());
         if (!context.canSwitchBack()
                 || !context.stage.getSchedule().isLast()
                 || context.getTimeMillis() - lastMillis
@@ -379,15 +462,16 @@ public final class ExperimentScheduler {
                             context.observations.getCohort(cohort).getSums().getRecentDenominator(metricId) > 0)) {
                 int[] cohorts = layout.streamCohorts()
                         .filter(cohort -> isAvailable(cohort)
-                                && !decision.isFrozen(cohort)
+                                && decision.canRedraw(cohort)
                                 && context.observations.getWorkingCount(cohort) > 0)
                         .toArray();
                 if (cohorts.length >= DenseProbe.MIN_CERTIFIED_COHORT_COUNT) {
                     Finding anomaly = Finding.ofAnomaly(layout.getFleetScope(), metric, 1, 1);
+                    budget.recordScheduledProbe();
                     startProbe(
                             anomaly,
                             DenseProbe.selectCohorts(layout, anomaly, cohorts, decision.getRandom()),
-                            true,
+                            ProbeRecord.newBuilder().setScheduled(true),
                             decision);
                 }
                 return;
@@ -395,32 +479,31 @@ public final class ExperimentScheduler {
         }
     }
 
-    private Probe startProbe(Finding anomaly, int[] cohorts, boolean scheduled, Decision decision) {
-        ErrorBudget.ProbeTier tier = getTier(anomaly);
-        int tierCount = budget.getProbeCountsOrDefault(tier.ordinal(), 0) + 1;
-        ProbeBudgetRecord.Builder nextBudget = budget.toBuilder().putProbeCounts(tier.ordinal(), tierCount);
-        if (scheduled) {
-            nextBudget.setLastScheduledProbeMillis(context.getTimeMillis());
-        } else if (tier == ErrorBudget.ProbeTier.DENSE) {
-            // Controllers of feature levels up to 4 read it.
-            nextBudget.setLastDenseProbeMillis(context.getTimeMillis());
+    private Probe startProbe(Finding anomaly, int[] cohorts, ProbeRecord.Builder state, Decision decision) {
+        if (state.hasSequential()) {
+            budget.recordSequentialProbe();
+            state.setLevel(budget.getNextLevel(anomaly.scope(), anomaly.metric()));
+        } else {
+            state.setLevel(budget.spendLevel(anomaly.scope(), anomaly.metric()));
         }
-        saveBudget(nextBudget);
-        ProbeRecord.Builder state = ProbeRecord.newBuilder()
-                .setScope(anomaly.scope())
+        state.setScope(anomaly.scope())
                 .setMetric(anomaly.metric())
                 .setStartMillis(context.getTimeMillis())
-                .setLevel(context.budget.getProbeLevel(tier, tierCount))
                 .setSuspectedRatio(anomaly.getRatio())
                 .setStartUnverifiedMillis(context.observations.getUnverifiedMillis())
                 .setMild(anomaly.isMild())
-                .setStartedByStops(anomaly.concernsStops())
-                .setScheduled(scheduled);
+                .setStartedByStops(anomaly.concernsStops());
+        if (!layout.isDense(anomaly.metric())) {
+            state.setStartAgeMillis(Arrays.stream(cohorts)
+                    .mapToLong(assignments::getMillisSinceSwitch)
+                    .sorted()
+                    .toArray()[(int) (START_AGE_QUANTILE * cohorts.length)]);
+        }
         decision.addNotice(
                 GateStep.Notice.Kind.KIND_PROBE_STARTED,
                 Arrays.stream(cohorts),
                 evidence.describeFinding(anomaly),
-                scheduled
+                state.getScheduled()
                         ? "The daily probe compares the two models at some sites."
                         : "The metric got worse, so a probe compares the two models.");
         for (int cohort : cohorts) {
@@ -428,31 +511,30 @@ public final class ExperimentScheduler {
             waitingCohorts.clear(cohort);
             assignments.setProbeArm(cohort, Assignments.Arm.ofModel(assignments.isOnCandidate(cohort)));
         }
-        int number = budget.getProbeCountsMap().values().stream()
-                .mapToInt(Integer::intValue)
-                .sum();
-        Probe probe = Probe.fromRecord(context, number, state);
-        addProbe(number, probe);
+        Probe probe = addProbe(budget.getProbeNumber(), state);
         probe.startFirstPeriod(decision);
-        if (probe instanceof IncidentProbe) {
-            cusumDetector.onProbeStarted(state.getScope(), state.getCohortsList());
-        }
+        notifyDetectors(probe);
         return probe;
-    }
-
-    private ErrorBudget.ProbeTier getTier(Finding anomaly) {
-        if (layout.isPooled(anomaly.scope())) {
-            return layout.isDense(anomaly.metric()) ? ErrorBudget.ProbeTier.DENSE : ErrorBudget.ProbeTier.POOLED;
-        }
-        return layout.isCohort(anomaly.scope()) ? ErrorBudget.ProbeTier.COHORT : ErrorBudget.ProbeTier.SITE;
     }
 
     private void endProbe(Probe probe, Probe.Outcome outcome, Decision decision) {
         int[] cohorts = probe.streamCohorts().toArray();
         Evidence probeEvidence = describeProbe(probe);
         if (outcome == Probe.Outcome.HARM) {
-            decision.rollBack(probe.state.getScope(), probeEvidence);
-            ClassEscalation.raiseIfShared(context, probe.state.getScope(), probe.state.getMetric());
+            int scope = probe.state.getScope();
+            if (probe instanceof SequentialProbe sequential) {
+                scope = sequential.selectVerdictScope();
+                if (scope != probe.state.getScope()) {
+                    probe.state.getHarmTestsBuilder(0).setScope(scope);
+                    probeEvidence = describeProbe(probe);
+                }
+                budget.recordRollback(
+                        layout.isPooled(scope) ? IntStream.empty() : context.streamEligible(scope), probe.getMetric());
+                // The odds of the overlapping scopes become relative to this verdict.
+                attribution.detector.limitOdds(attribution.detector.getCell(scope, sequential.getSignal()), 0);
+            }
+            decision.rollBack(scope, probeEvidence);
+            ClassEscalation.raiseIfShared(context, scope, probe.getMetric());
         } else if (outcome == Probe.Outcome.UNDECIDED
                 && probe instanceof IncidentProbe undecided
                 && undecided.pointsToCandidate()
@@ -466,8 +548,18 @@ public final class ExperimentScheduler {
         } else if (cohorts.length > 0) {
             boolean cleared = outcome == Probe.Outcome.CLEAR;
             if (probe instanceof IncidentProbe incidentProbe) {
-                incidentProbe.saveOffset(cleared);
-                if (incidentProbe.hasAcceptedLargeRise()) {
+                int offsetVersion = context.offsets.getVersion();
+                incidentProbe.saveOutcome(cleared);
+                if (probe instanceof SequentialProbe sequential) {
+                    sequential.resetOdds();
+                }
+                boolean accepted = offsetVersion != context.offsets.getVersion();
+                if (accepted) {
+                    resetSlowTests(probe);
+                }
+                if (accepted
+                        && layout.isPooled(probe.state.getScope())
+                        && context.offsets.getFactor(probe.state.getScope(), probe.getMetric()) >= LARGE_RISE_RATIO) {
                     decision.reportAlarm(
                             Finding.ofAnomaly(probe.state.getScope(), probe.state.getMetric(), 1, 1),
                             "The rate stays at several times its baseline on both models. The candidate can still be the cause, if its harm outlasts a switch or takes hours to build up.");
@@ -500,10 +592,5 @@ public final class ExperimentScheduler {
                 waitingCohorts.clear(cohort);
             }
         }
-    }
-
-    private void saveBudget(ProbeBudgetRecord.Builder next) {
-        budget = next.build();
-        context.records.writeRecord(BUDGET_KEY, budget);
     }
 }

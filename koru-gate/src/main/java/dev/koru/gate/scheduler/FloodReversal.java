@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  */
 public final class FloodReversal {
     // A flood is read from this long before a switch to the old model until this long after it.
-    static final long LOOKBACK_MILLIS = 20_000;
+    static final long LOOKBACK_MILLIS = FloodCounts.LOOKBACK_MILLIS;
     private static final long SWITCH_MILLIS = 2000;
 
     /** The rules take a flood off the candidate within this time from its onset, or from the start of a washout. */

@@ -231,7 +231,7 @@ public final class GrossHarmConfirmation {
                 || !context.streamEligible(fleet).allMatch(decision::canRedraw)) {
             return false;
         }
-        scheduler.startProbes(List.of(Finding.ofAnomaly(fleet, finding.metric(), ratio, 1)), decision);
+        scheduler.startProbes(List.of(Finding.ofGrossHarm(fleet, finding.metric(), ratio)), decision);
         findings.clear();
         probeSaved = false;
         startMillis = context.getTimeMillis();
@@ -252,7 +252,9 @@ public final class GrossHarmConfirmation {
     }
 
     private boolean isFleetProbe(Probe probe) {
-        return probe instanceof IncidentProbe && probe.state.getScope() == context.layout.getFleetScope();
+        return probe instanceof IncidentProbe
+                && probe.state.getScope() == context.layout.getFleetScope()
+                && (!probe.state.hasSequential() || probe.state.getSequential().getConfirmsGrossHarm());
     }
 
     /** Includes the cohorts that a probe would leave untouched and those of other probes, and postpones all draws until the verdict. */

@@ -1,9 +1,6 @@
 package dev.koru.gate.scheduler;
 
-import dev.koru.gate.experiment.Draw;
 import dev.koru.gate.experiment.EProcess;
-import dev.koru.gate.experiment.Origin;
-import dev.koru.gate.experiment.Period;
 import dev.koru.gate.proto.BetRecord;
 import dev.koru.gate.proto.ProbeRecord;
 import dev.koru.gate.state.Assignments;
@@ -13,28 +10,24 @@ import dev.koru.gate.state.ProbeView;
 import dev.koru.gate.state.RolloutContext;
 import dev.koru.gate.step.Decision;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
  * An experiment that confirms or clears an anomaly, by moving random cohorts between the two models period after period.
- * A subclass sets the length of the periods and scores them.
  */
-public abstract sealed class Probe implements ProbeView permits IncidentProbe, DenseProbe {
+public abstract sealed class Probe implements ProbeView permits PeriodicProbe, SequentialProbe {
     public static final String KEY_PREFIX = "probe/";
 
     static final long TIMEOUT_MILLIS = Duration.ofDays(1).toMillis();
 
-    private static final long REDRAW_INTERVAL_MILLIS = 60_000;
     private static final long READMISSION_INTERVAL_MILLIS = 1000;
 
     /** A period waits this long for the data of a partition, and is then discarded. */
-    private static final long STALE_DATA_TIMEOUT_MILLIS = 60_000;
+    static final long STALE_DATA_TIMEOUT_MILLIS = 60_000;
 
     enum Outcome {
         OPEN,
@@ -47,7 +40,6 @@ public abstract sealed class Probe implements ProbeView permits IncidentProbe, D
     public final ProbeRecord.Builder state;
     final Experiment experiment;
     private final int number;
-    private long staleSinceMillis = Long.MAX_VALUE;
     private long nextReadmissionMillis;
 
     Probe(RolloutContext context, int number, ProbeRecord.Builder state) {
@@ -57,112 +49,39 @@ public abstract sealed class Probe implements ProbeView permits IncidentProbe, D
         experiment = new Experiment(KEY_PREFIX + number, context.observations, context.records);
     }
 
-    static Probe fromRecord(RolloutContext context, int number, ProbeRecord.Builder state) {
-        return context.layout.isDense(state.getMetric())
-                ? new DenseProbe(context, number, state)
-                : new IncidentProbe(context, number, state);
-    }
-
     /** Assigns the arms of the first period. */
     abstract void startFirstPeriod(Decision decision);
-
-    /** Draws a period among {@code cohorts}, and sets its length. */
-    abstract Period drawPeriod(int[] cohorts, RandomGenerator random);
-
-    /** Returns whether a cohort has the robots that a period needs. */
-    abstract boolean isActive(int cohort);
-
-    /** Starts the counting when that is due, and returns whether the period is over. */
-    abstract boolean awaitPeriodEnd();
-
-    /** Adds the finished period to the tests, and returns whether the anomaly is cleared. */
-    abstract boolean scorePeriod(RandomGenerator random);
-
-    /** Runs what precedes the first random period, and returns whether that continues. */
-    boolean delaysFirstDraw(Decision decision) {
-        return false;
-    }
 
     /** Notes when the robots have switched, on every replica, so that a new leader does not repeat the washout. */
     public void observeSwitches() {}
 
-    /** Returns whether {@code anomaly} may take its cohorts from this probe. */
-    abstract boolean yieldsTo(Finding anomaly);
+    /** Runs the probe on the leader, until the result is not {@link Outcome#OPEN}. */
+    abstract Outcome advanceProbe(Decision decision);
+
+    /**
+     * Returns whether {@code anomaly} may take its cohorts from this probe.
+     *
+     * @param dominant whether it shows clear harm that the metric of this probe does not explain
+     */
+    abstract boolean yieldsTo(Finding anomaly, boolean dominant);
+
+    @Override
+    public long getStartMillis() {
+        return state.getStartMillis();
+    }
+
+    @Override
+    public int getMetric() {
+        return state.getMetric();
+    }
 
     @Override
     public boolean yieldsToLocalFloods() {
         return false;
     }
 
-    /** Returns whether the detectors keep the other incident metrics of its cohorts, and their anomalies may take those from it. */
-    boolean yieldsToOtherIncidents() {
-        return state.getStartedByStops()
-                || context.layout.isDense(state.getMetric())
-                || (context.layout.isPooled(state.getScope()) && context.layout.isAvailability(state.getMetric()));
-    }
-
-    Outcome advanceProbe(Decision decision) {
-        readmitCohorts(decision);
-        if (lacksData(decision)) {
-            staleSinceMillis = Math.min(staleSinceMillis, context.getTimeMillis());
-            if (context.getTimeMillis() - STALE_DATA_TIMEOUT_MILLIS >= staleSinceMillis) {
-                staleSinceMillis = Long.MAX_VALUE;
-                startPeriod(decision);
-            }
-            return Outcome.OPEN;
-        }
-        staleSinceMillis = Long.MAX_VALUE;
-        if (experiment.isDrawn()) {
-            if (!awaitPeriodEnd()) {
-                return Outcome.OPEN;
-            }
-            boolean cleared = finishPeriod(decision.getRandom());
-            if (getHarmProgress() >= 1) {
-                return Outcome.HARM;
-            }
-            if (cleared) {
-                return Outcome.CLEAR;
-            }
-        } else if (context.getTimeMillis() < state.getNextDrawMillis() || delaysFirstDraw(decision)) {
-            return Outcome.OPEN;
-        }
-        if (hasTimedOut() || (streamSample().noneMatch(context::hasSwitchesForDraw) && !awaitsExcludedCohorts())) {
-            return Outcome.UNDECIDED;
-        }
-        startPeriod(decision);
-        return Outcome.OPEN;
-    }
-
-    /**
-     * Scores the period, and returns whether the anomaly is cleared. If the candidate's arm ran the old model, as after
-     * its leases expired, only the harm tests keep the result: they are exact only if they omit no draw.
-     */
-    private boolean finishPeriod(RandomGenerator random) {
-        ProbeRecord previous = state.build();
-        boolean cleared = scorePeriod(random);
-        if (context.layout.isAvailability(state.getMetric()) || hasRunCandidate()) {
-            state.setFinishedPeriodCount(state.getFinishedPeriodCount() + 1);
-            return cleared;
-        }
-        List<BetRecord> harmTests = List.copyOf(state.getHarmTestsList());
-        state.clear().mergeFrom(previous).clearHarmTests().addAllHarmTests(harmTests);
-        return false;
-    }
-
-    private boolean hasRunCandidate() {
-        Origin origin =
-                context.layout.isDense(state.getMetric()) ? experiment.findDenseOrigin() : experiment.findOrigin();
-        Draw draw = experiment.getPeriod().getDraw();
-        return origin == null
-                || IntStream.range(0, draw.getDrawnCount())
-                                .filter(draw::isCanary)
-                                .mapToDouble(row -> 2 * origin.getCandidateSeconds(row) - origin.getWorkingSeconds(row))
-                                .sum()
-                        >= 0;
-    }
-
     /** Takes back the cohorts that a later rollout took and has returned to the suspected model. */
-    private void readmitCohorts(Decision decision) {
+    void readmitCohorts(Decision decision) {
         if (context.getTimeMillis() < nextReadmissionMillis) {
             return;
         }
@@ -183,54 +102,16 @@ public abstract sealed class Probe implements ProbeView permits IncidentProbe, D
     }
 
     /** Returns whether later rollouts have taken all cohorts from the watch. Their rollback would return them. */
-    private boolean awaitsExcludedCohorts() {
+    boolean awaitsExcludedCohorts() {
         return context.stage.isPromoted()
                 && streamCohorts().findAny().isEmpty()
                 && state.getCohortsList().stream().anyMatch(context.assignments::isExcluded);
-    }
-
-    /** A period needs the data of all its cohorts, and a draw that of any. */
-    private boolean lacksData(Decision decision) {
-        if (decision.getConditions().isDataFresh()) {
-            return false;
-        }
-        return experiment.isDrawn()
-                ? !Arrays.stream(experiment.getPeriod().getDraw().getCohorts()).allMatch(decision::hasFreshData)
-                : streamSample().noneMatch(decision::hasFreshData);
-    }
-
-    boolean hasTimedOut() {
-        return getElapsedMillis() >= TIMEOUT_MILLIS;
     }
 
     public long getElapsedMillis() {
         return context.observations.getVerifiedMillisSince(
                 state.getStartMillis(),
                 state.hasStartUnverifiedMillis() ? state.getStartUnverifiedMillis() : Long.MAX_VALUE);
-    }
-
-    void startPeriod(Decision decision) {
-        int[] cohorts = streamSample()
-                .filter(cohort -> decision.canRedraw(cohort) && decision.hasFreshData(cohort) && isActive(cohort))
-                .toArray();
-        if (cohorts.length == 0) {
-            experiment.endPeriod();
-            // The wait is not saved, so that a night without work adds nothing to the log.
-            state.setNextDrawMillis(0);
-            saveState();
-            state.setNextDrawMillis(context.getTimeMillis() + REDRAW_INTERVAL_MILLIS);
-            return;
-        }
-        experiment.startPeriod(drawPeriod(cohorts, decision.getRandom()));
-        Draw draw = experiment.getPeriod().getDraw();
-        for (int row = 0; row < draw.getDrawnCount(); row++) {
-            // A dense probe's periods are shorter than the probe washout, which would hide all of its incidents.
-            context.assignments.setProbeArm(
-                    draw.getCohorts()[row],
-                    Assignments.Arm.ofModel(draw.isCanary(row)),
-                    !context.layout.isDense(state.getMetric()));
-        }
-        saveState();
     }
 
     /** Returns the probe's cohorts that have not left the rollout. */
@@ -241,6 +122,18 @@ public abstract sealed class Probe implements ProbeView permits IncidentProbe, D
     @Override
     public IntStream streamSample() {
         return IntStream.range(0, getSampleSize()).map(state::getCohorts).filter(context.assignments::isProbed);
+    }
+
+    /** Adds {@code cohort} to those that switch, on the old model. The caller saves the state. */
+    void addCohort(int cohort) {
+        context.assignments.setProbeArm(cohort, Assignments.Arm.OLD);
+        context.setProbe(cohort, this);
+        state.addCohorts(cohort);
+        if (state.getSampleSize() > 0) {
+            state.setCohorts(state.getCohortsCount() - 1, state.getCohorts(state.getSampleSize()))
+                    .setCohorts(state.getSampleSize(), cohort)
+                    .setSampleSize(state.getSampleSize() + 1);
+        }
     }
 
     /** Removes the cohorts that pass {@code filter}, and returns them. They keep their arms. */
@@ -281,8 +174,16 @@ public abstract sealed class Probe implements ProbeView permits IncidentProbe, D
         context.records.removeRecord(KEY_PREFIX + number);
     }
 
-    @Override
-    public long getStartMillis() {
-        return state.getStartMillis();
+    /** Returns the probe's share of the fleet's robots. */
+    double computeRobotShare() {
+        return (double) streamCohorts().map(context.layout::getRobotCount).sum()
+                / context.layout
+                        .streamCohorts()
+                        .map(context.layout::getRobotCount)
+                        .sum();
+    }
+
+    double getLogEValue() {
+        return -getHarmProgress() * Math.log(state.getLevel());
     }
 }

@@ -20,12 +20,18 @@ final class RecurrentAnomalies {
     /** Rises that end within this time of each other can have one cause. */
     private static final long WINDOW_MILLIS = Duration.ofHours(26).toMillis();
 
-    private static final long MIN_AGE_MILLIS = Duration.ofMinutes(15).toMillis();
+    static final long MIN_AGE_MILLIS = Duration.ofMinutes(15).toMillis();
 
     private static final int MIN_RISE_COUNT = 3;
 
     /** This many suffice if all were of the whole site or class. */
     private static final int MIN_REPEATED_RISE_COUNT = 2;
+
+    /** A leak recurs at about the same age, whereas a chance anomaly can have any. */
+    private static final double MAX_AGE_RATIO = 1.5;
+
+    /** So many rises in single cohorts are no chance, whatever their ages. */
+    private static final int MIN_SEPARATE_RISE_COUNT = 8;
 
     private RecurrentAnomalies() {}
 
@@ -40,6 +46,7 @@ final class RecurrentAnomalies {
                 .setAgeMillis(probe.getStartAgeMillis())
                 .setCount(1);
         findRecentRise(context, probe.getScope(), metric)
+                .filter(previous -> isSimilar(previous.getAgeMillis(), probe.getStartAgeMillis()))
                 .ifPresent(previous -> rise.setCount(previous.getCount() + 1)
                         .setAgeMillis(Math.min(previous.getAgeMillis(), rise.getAgeMillis())));
         context.offsets.setOffset(
@@ -49,7 +56,9 @@ final class RecurrentAnomalies {
                         .build());
         int[] scopes = context.layout.getScopes(context.layout.getMembers(probe.getScope())[0]);
         for (int position = scopes.length - 1; position >= 0; position--) {
-            if (containsScope(context.layout, scopes[position], probe.getScope())
+            // Outages of one site recur for other reasons.
+            if ((context.layout.isPooled(scopes[position]) || !context.layout.isAvailability(metric))
+                    && containsScope(context.layout, scopes[position], probe.getScope())
                     && raiseIfRecurrent(context, scopes[position], probe)) {
                 return;
             }
@@ -80,7 +89,20 @@ final class RecurrentAnomalies {
     private static boolean raiseIfRecurrent(RolloutContext context, int scope, ProbeRecordOrBuilder probe) {
         Layout layout = context.layout;
         int metric = probe.getMetric();
-        int[] parts = listParts(context, scope, metric);
+        int[] allParts = listParts(context, scope, metric);
+        int[] cohortParts = Arrays.stream(allParts).filter(layout::isCohort).toArray();
+        int[] parts = layout.isPooled(scope)
+                        && cohortParts.length >= MIN_SEPARATE_RISE_COUNT
+                        && 2L * cohortParts.length
+                                >= context.streamEligible(scope).count()
+                ? cohortParts
+                : Arrays.stream(allParts)
+                        .filter(part -> isSimilar(
+                                findRecentRise(context, part, metric)
+                                        .orElseThrow()
+                                        .getAgeMillis(),
+                                probe.getStartAgeMillis()))
+                        .toArray();
         BitSet coveredCohorts = new BitSet();
         int riseCount = 0;
         for (int part : parts) {
@@ -88,7 +110,7 @@ final class RecurrentAnomalies {
             context.streamEligible(part).forEach(coveredCohorts::set);
             riseCount += rise.getCount();
         }
-        // The lower median, because a chance alarm can have any age.
+
         long ageMillis = Arrays.stream(parts)
                 .mapToLong(part ->
                         findRecentRise(context, part, metric).orElseThrow().getAgeMillis())
@@ -103,13 +125,18 @@ final class RecurrentAnomalies {
                 || ageMillis > Probe.TIMEOUT_MILLIS) {
             return false;
         }
+        requestRetest(context, scope, ageMillis, probe);
+        return true;
+    }
+
+    /** Starts a probe of {@code scope} for harm that needs {@code ageMillis} to build up, which {@code probe} could not see. */
+    static void requestRetest(RolloutContext context, int scope, long ageMillis, ProbeRecordOrBuilder probe) {
         context.offsets.setOffset(
                 scope,
                 context.offsets.getOffset(scope).toBuilder()
                         .setRiseAgeMillis(ageMillis)
                         .build());
-        context.findings.addFinding(Finding.ofAnomaly(scope, metric, probe.getSuspectedRatio(), 1));
-        return true;
+        context.findings.addFinding(Finding.ofAnomaly(scope, probe.getMetric(), probe.getSuspectedRatio(), 1));
     }
 
     private static Optional<EndedRise> findRecentRise(RolloutContext context, int scope, int metric) {
@@ -120,5 +147,10 @@ final class RecurrentAnomalies {
 
     private static boolean containsScope(Layout layout, int scope, int part) {
         return Arrays.stream(layout.getMembers(part)).allMatch(cohort -> layout.isMember(cohort, scope));
+    }
+
+    private static boolean isSimilar(long ageMillis, long otherAgeMillis) {
+        return (double) Math.max(ageMillis, otherAgeMillis)
+                <= MAX_AGE_RATIO * (double) Math.min(ageMillis, otherAgeMillis);
     }
 }

@@ -79,9 +79,21 @@ public final class EventLog {
                 : startMillis + (ring[(int) eventCounts[metric] & (ring.length - 1)] >>> TIME_SHIFT) + 1;
     }
 
+    /** Returns how many events of {@code metric} have been added. */
+    public long getEventCount(int metric) {
+        return eventCounts[metric];
+    }
+
     public void visitEvents(int metric, long sinceMillis, Visitor visitor) {
+        visitEvents(metric, 0, sinceMillis, visitor);
+    }
+
+    /** Omits the first {@code skippedCount} events that were added. */
+    public void visitEvents(int metric, long skippedCount, long sinceMillis, Visitor visitor) {
         long[] ring = rings[metric];
-        for (long index = eventCounts[metric] - 1; index >= Math.max(0, eventCounts[metric] - ring.length); index--) {
+        for (long index = eventCounts[metric] - 1;
+                index >= Math.max(skippedCount, eventCounts[metric] - ring.length);
+                index--) {
             long entry = ring[(int) index & (ring.length - 1)];
             long timeMillis = startMillis + (entry >>> TIME_SHIFT);
             if (timeMillis < sinceMillis) {

@@ -24,6 +24,10 @@ public record Finding(
 
     private static final String STOPS_NOTE = "Most robots have shut down or restarted on the candidate.";
     private static final String MILD_RISE_NOTE = "The rise is small, but it has lasted.";
+    private static final String ODDS_NOTE = "The latest events on the candidate point to a large rise.";
+    private static final String ALL_METRICS_NOTE =
+            "The latest events on the candidate point to a large rise in several metrics.";
+    private static final String GROSS_HARM_NOTE = "The rate has jumped at several sites.";
 
     public static Finding ofRule(Evidence.Rule rule, int scope, int metric, String note) {
         return new Finding(rule, scope, metric, 1, 1, null, note);
@@ -51,6 +55,41 @@ public record Finding(
     public static Finding ofMildRise(int scope, int metric, double observedCount, double expectedCount) {
         return new Finding(
                 Evidence.Rule.RULE_DETECTOR, scope, metric, observedCount, expectedCount, null, MILD_RISE_NOTE);
+    }
+
+    /** Returns an anomaly of the {@code PosteriorDetector}. With {@code allMetrics}, {@code metric} is only the one that names it. */
+    public static Finding ofOdds(
+            int scope, int metric, boolean allMetrics, double observedCount, double expectedCount) {
+        return new Finding(
+                Evidence.Rule.RULE_DETECTOR,
+                scope,
+                metric,
+                observedCount,
+                expectedCount,
+                null,
+                allMetrics ? ALL_METRICS_NOTE : ODDS_NOTE);
+    }
+
+    /** Returns the anomaly whose probe confirms a finding of gross harm. */
+    public static Finding ofGrossHarm(int scope, int metric, double ratio) {
+        return new Finding(Evidence.Rule.RULE_DETECTOR, scope, metric, ratio, 1, null, GROSS_HARM_NOTE);
+    }
+
+    public Finding withScope(int newScope) {
+        return new Finding(rule, newScope, metric, observedCount, expectedCount, experiment, note);
+    }
+
+    /** Returns whether the {@code PosteriorDetector} found it. It repeats an anomaly for as long as the odds remain high. */
+    public boolean hasOdds() {
+        return note.equals(ODDS_NOTE) || concernsAllMetrics();
+    }
+
+    public boolean concernsAllMetrics() {
+        return note.equals(ALL_METRICS_NOTE);
+    }
+
+    public boolean confirmsGrossHarm() {
+        return note.equals(GROSS_HARM_NOTE);
     }
 
     public boolean isMild() {

@@ -16,6 +16,7 @@ public final class Offsets {
     private final OffsetRecord[] offsets;
     private final boolean[] active;
     private long expiryCheckMillis;
+    private int version;
 
     Offsets(Layout layout, Baselines baselines, Records records) {
         this.layout = layout;
@@ -37,6 +38,11 @@ public final class Offsets {
 
     public double getFactor(int scope, int metric) {
         return active[scope] ? offsets[scope].getFactors(metric) : 1;
+    }
+
+    /** Returns a number that changes whenever a factor does. */
+    public int getVersion() {
+        return version;
     }
 
     public boolean isActive(int scope) {
@@ -61,7 +67,10 @@ public final class Offsets {
     public void expireOffsets(long nowMillis) {
         expiryCheckMillis = nowMillis;
         for (int scope = 0; scope < offsets.length; scope++) {
-            active[scope] = active[scope] && nowMillis < offsets[scope].getExpiryMillis();
+            if (active[scope] && nowMillis >= offsets[scope].getExpiryMillis()) {
+                active[scope] = false;
+                version++;
+            }
         }
     }
 
@@ -74,6 +83,7 @@ public final class Offsets {
     }
 
     private void loadOffset(int scope, OffsetRecord offset) {
+        version += active[scope] || offset.getFactorsCount() > 0 ? 1 : 0;
         offsets[scope] = offset;
         active[scope] = offset.getFactorsCount() > 0 && expiryCheckMillis < offset.getExpiryMillis();
     }

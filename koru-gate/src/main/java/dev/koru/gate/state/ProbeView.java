@@ -4,6 +4,9 @@ import java.util.stream.IntStream;
 
 /** What a detector may know about an open probe. */
 public interface ProbeView {
+    /** Returns the metric whose anomaly started the probe. */
+    int getMetric();
+
     long getStartMillis();
 
     /** Returns whether a flood of {@code metric} may take its cohorts from this probe. */

@@ -39,13 +39,11 @@ public final class RolloutContext {
     public final RawEventLog rawEventLog;
     public final WorkLog workLog;
     public final ChartLog chartLog;
+    public final SwitchTimer switchTimer;
     public final FindingQueue findings;
 
     /** By cohort, its latest probe. */
     private final @Nullable ProbeView[] probesByCohort;
-
-    /** The cohorts whose probe yields to other incidents. Meaningless for a cohort that is in none. */
-    public final BitSet stopProbeCohorts = new BitSet();
 
     /** By cohort * metric count + metric. */
     private final Map<Integer, SiteComparison> siteComparisons = new HashMap<>();
@@ -64,6 +62,7 @@ public final class RolloutContext {
         rawEventLog = new RawEventLog(layout, counts.getTimeMillis());
         workLog = new WorkLog(observations, assignments);
         chartLog = new ChartLog(observations, assignments);
+        switchTimer = new SwitchTimer(observations, assignments);
         findings = new FindingQueue(observations);
         probesByCohort = new ProbeView[layout.getCohortCount()];
     }

@@ -95,7 +95,8 @@ class AvailabilityRulesTest {
         fleet.runFor(Duration.ofMinutes(11));
 
         fleet.assertNoRollback();
-        assertThat(fleet.listCandidateCohortIds()).hasSize(delayMinutes == 1 ? 54 : 60);
+        assertThat(SimulatedFleet.listSiteCohortIds(1))
+                .allMatch(id -> fleet.gate.isOnCandidate(id) == (delayMinutes > 1));
     }
 
     @Test

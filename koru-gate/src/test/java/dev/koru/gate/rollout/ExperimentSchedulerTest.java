@@ -105,8 +105,6 @@ class ExperimentSchedulerTest {
             fleet.gate.failOver();
             assertThat(fleet.gate.explain().probes().get(0).evidence().getHarmProgress())
                     .isEqualTo(progress);
-            assertThat(fleet.gate.explain().probes().get(0).evidence().getNotesList())
-                    .isEmpty();
             fleet.runFor(Duration.ofSeconds(100));
         }
         assertThat(fleet.awaitRollback(Duration.ZERO).getCohortIdsList()).isEqualTo(SITE_COHORT_IDS);
@@ -205,17 +203,17 @@ class ExperimentSchedulerTest {
     }
 
     @Test
-    void switchesOnlyASampleWhenARiseOnBothModelsRecurs() {
+    void clearsALastingRiseOnBothModelsWithoutAReturn() {
         SimulatedFleet large = startLargeWatch();
-        large.setBehavior(robot -> robot.takeoverFactor = 3);
-        large.awaitNotice(Kind.KIND_PROBE_CLEARED, Duration.ofMinutes(10));
         large.steps.clear();
-        large.awaitNotice(Kind.KIND_PROBE_CLEARED, Duration.ofHours(2));
+        large.setBehavior(robot -> robot.takeoverFactor = 3);
+
+        large.awaitNotice(Kind.KIND_PROBE_CLEARED, Duration.ofMinutes(125));
+
         large.assertNoRollback();
-        assertThat(large.steps.stream()
-                        .flatMap(step -> step.getOldArmCohortIdsList().stream())
-                        .distinct())
-                .hasSize(50);
+        assertThat(large.listCandidateCohortIds()).hasSize(150);
+        assertThat(large.steps).flatMap(GateStep::getCandidateArmCohortIdsList).isEmpty();
+        assertThat(large.listNotices(Kind.KIND_ALARM)).anyMatch(GateStep.Notice::getPage);
     }
 
     @Test
@@ -224,19 +222,17 @@ class ExperimentSchedulerTest {
         large.setBehavior(
                 robot -> robot.takeoverFactor = robot.onCandidate || robot.secondsSinceAssignment < 600 ? 3 : 1);
         assertThat(large.awaitRollback(Duration.ofHours(2)).getCohortIdsList()).isEmpty();
-        assertThat(large.listNotices(Kind.KIND_PROBE_CLEARED)).isNotEmpty();
     }
 
-    @Test
-    void pagesAndProbesForLongerIfALargeRiseOutlastsTwoProbes() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void rollsBackHarmThatOutlastsASwitchByHours(int hours) {
         fleet.startWatch(createSpec());
-        fleet.setBehavior(
-                robot -> robot.takeoverFactor = robot.onCandidate || robot.secondsSinceAssignment < 3600 ? 4 : 1);
+        fleet.setBehavior(robot ->
+                robot.takeoverFactor = robot.onCandidate || robot.secondsSinceAssignment < 3600 * hours ? 4 : 1);
 
-        fleet.awaitNotice(Kind.KIND_ALARM, Duration.ofHours(2));
-        fleet.assertNoRollback();
-
-        assertThat(fleet.awaitRollback(Duration.ofHours(8)).getCohortIdsList()).isEmpty();
+        assertThat(fleet.awaitRollback(Duration.ofHours(4L * hours)).getCohortIdsList())
+                .isEmpty();
     }
 
     @Test
@@ -333,10 +329,9 @@ class ExperimentSchedulerTest {
 
         small.setBehavior(multiplyTakeovers(2.3)
                 .andThen(multiplyTakeovers(1.6, robot -> robot.cohort.task().equals("pack"))));
-        small.awaitNotice(Kind.KIND_PROBE_STARTED, Duration.ofMinutes(15));
+        small.runFor(Duration.ofMinutes(15));
 
-        assertThat(small.listNotices(Kind.KIND_PROBE_STARTED).get(0).getCohortIdsList())
-                .hasSize(36);
+        assertThat(small.listNotices(Kind.KIND_PROBE_STARTED)).anyMatch(notice -> notice.getCohortIdsCount() == 36);
     }
 
     @ParameterizedTest

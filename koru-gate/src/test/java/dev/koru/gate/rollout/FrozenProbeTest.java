@@ -28,7 +28,7 @@ class FrozenProbeTest {
         context.stage.restore(keys);
         context.assignments.restore(fleet.gate.getSaved(), keys);
         EvidenceBuilder evidence = new EvidenceBuilder(context);
-        ExperimentScheduler probes = new ExperimentScheduler(context, new DetectorSet(context).cusumDetector, evidence);
+        ExperimentScheduler probes = new ExperimentScheduler(context, new DetectorSet(context), evidence);
         Conditions otherSitesFrozen = new Conditions(0, true, false, false, Set.of(1, 2));
         assertThat(new Stages(context, probes).isClearOfFreezes(otherSitesFrozen))
                 .isTrue();
@@ -48,9 +48,7 @@ class FrozenProbeTest {
         fleet.setBehavior(SimulatedFleet.multiplyTakeovers(30, robot -> robot.cohort.siteId() == 0));
         BooleanSupplier reverted =
                 () -> fleet.listCandidateCohortIds().stream().allMatch(id -> id >= SimulatedFleet.COHORTS_PER_SITE);
-        assertThat(fleet.runUntil(reverted, Duration.ofMinutes(2))).isTrue();
-        assertThat(fleet.runUntil(() -> !reverted.getAsBoolean(), Duration.ofMinutes(2)))
-                .isTrue();
+        fleet.awaitReturn(SimulatedFleet.listSiteCohortIds(0));
 
         fleet.gate.setConditions(new Conditions(0, true, false, false, Set.of(0)));
 

@@ -74,10 +74,8 @@ class GrossHarmConfirmationTest {
 
     @Test
     void takesTheCohortsOfOtherProbesOffOverwhelmingHarm() {
-        fleet.setBehavior(robot -> robot.takeoverFactor = robot.cohort.siteId() == 0 ? 8 : 1);
-        fleet.awaitNotice(GateStep.Notice.Kind.KIND_PROBE_STARTED, Duration.ofMinutes(10));
-        fleet.runFor(Duration.ofSeconds(40));
-        assertThat(fleet.listCandidateCohortIds()).anyMatch(id -> id < SimulatedFleet.COHORTS_PER_SITE);
+        fleet.setBehavior(multiplyTakeovers(8, robot -> robot.cohort.siteId() == 0));
+        fleet.awaitReturn(SimulatedFleet.listSiteCohortIds(0));
 
         startHarm(60, 600);
 
@@ -141,7 +139,7 @@ class GrossHarmConfirmationTest {
         fleet.setBehavior(robot -> robot.takeoverFactor = 12);
         fleet.runFor(Duration.ofSeconds(55));
 
-        fleet.gate.setConditions(new Conditions(6000, true, false, false, Set.of(), Set.of(freshPartitionId)));
+        fleet.gate.setConditions(new Conditions(6000, true, false, false, Set.of(), Set.of(freshPartitionId), true));
         fleet.runFor(Duration.ofSeconds(20));
 
         fleet.assertNoRollback();

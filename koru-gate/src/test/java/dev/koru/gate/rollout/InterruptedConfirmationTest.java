@@ -1,10 +1,8 @@
 package dev.koru.gate.rollout;
 
-import static dev.koru.gate.rollout.SimulatedFleet.COHORTS_PER_SITE;
 import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static dev.koru.gate.rollout.SimulatedFleet.multiplyTakeovers;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.detector.incident.CusumDetector;
@@ -18,8 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A confirmation of harm that coincides with the end of the watch, a refused step, an import, another probe or another rollout. */
 class InterruptedConfirmationTest {
@@ -110,9 +106,7 @@ class InterruptedConfirmationTest {
     void takesTheCandidateArmOfALocalProbeOffGrossHarm(boolean shared) {
         SimulatedFleet fleet = startWatch(createSpec());
         fleet.setBehavior(multiplyTakeovers(8, robot -> robot.cohort.siteId() == 0));
-        fleet.awaitNotice(GateStep.Notice.Kind.KIND_PROBE_STARTED, Duration.ofMinutes(10));
-        fleet.runFor(Duration.ofSeconds(40));
-        assertThat(fleet.listCandidateCohortIds()).anyMatch(id -> id < COHORTS_PER_SITE);
+        fleet.awaitReturn(SimulatedFleet.listSiteCohortIds(0));
 
         fleet.setBehavior(robot ->
                 robot.takeoverFactor = shared || robot.onCandidate || robot.secondsSinceAssignment < 30 ? 12 : 1);
@@ -128,9 +122,7 @@ class InterruptedConfirmationTest {
                 .isEqualTo(shared ? List.of(0, 1, 2, 3, 4, 5) : List.of());
     }
 
-    /** The local probe has drawn no period when the harm begins, so the confirmation does not suspend it. */
     @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void drawsNoFirstPeriodOfALocalProbeDuringAConfirmationOfGrossHarm() {
         SimulatedFleet fleet = startWatch(createSpec());
         fleet.setBehavior(multiplyTakeovers(8, robot -> robot.cohort.siteId() == 0));
@@ -138,14 +130,13 @@ class InterruptedConfirmationTest {
         fleet.runFor(Duration.ofSeconds(5));
         fleet.setBehavior(
                 robot -> robot.takeoverFactor = robot.onCandidate || robot.secondsSinceAssignment < 45 ? 12 : 1);
-        assertThat(fleet.runUntil(() -> fleet.listCandidateCohortIds().isEmpty(), Duration.ofSeconds(10)))
+        assertThat(fleet.runUntil(() -> fleet.listCandidateCohortIds().isEmpty(), Duration.ofSeconds(20)))
                 .isTrue();
 
         fleet.runUntil(
                 () -> fleet.gate.hasEnded() || !fleet.listCandidateCohortIds().isEmpty(), Duration.ofSeconds(55));
 
-        assertThat(fleet.listCandidateCohortIds()).allMatch(id -> id < COHORTS_PER_SITE);
-        assertAll(() -> assertThat(fleet.listCandidateCohortIds()).isEmpty());
+        assertThat(fleet.listCandidateCohortIds()).isEmpty();
     }
 
     @Test

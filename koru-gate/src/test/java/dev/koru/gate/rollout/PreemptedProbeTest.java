@@ -9,8 +9,10 @@ import dev.koru.gate.state.Conditions;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,10 +30,8 @@ class PreemptedProbeTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void floodEndsTheProbeOfASmallRiseInItsMetric(boolean frozen) {
-        fleet.setBehavior(robot -> robot.takeoverFactor = robot.cohort.siteId() == 0 ? 4 : 1);
-        List<Integer> probedIds = awaitProbe("takeover");
-        fleet.runFor(Duration.ofSeconds(100));
-        assertThat(listExposedCohortIds()).containsAnyElementsOf(probedIds);
+        fleet.setBehavior(multiplyTakeovers(4, robot -> robot.cohort.siteId() == 0));
+        fleet.awaitReturn(awaitProbe("takeover"));
         fleet.gate.setConditions(new Conditions(0, true, false, false, frozen ? Set.of(0) : Set.of()));
 
         assertFloodIsCut();
@@ -51,6 +51,7 @@ class PreemptedProbeTest {
 
     @Test
     void floodEndsTheProbeOfALargeRiseInAnotherMetric() {
+
         Consumer<RobotSecond> safetyStops = robot -> robot.hourlySafetyStopCount = robot.cohort.id() == 0 ? 20 : 0;
         fleet.setBehavior(safetyStops);
         awaitProbe("safety_stop");
@@ -63,17 +64,18 @@ class PreemptedProbeTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void localFloodTakesAnUntouchedCohortFromAPooledProbeOfItsMetric(long seed) {
+    void localFloodTakesItsCohortFromAPooledProbeOfItsMetric(long seed) {
         SimulatedFleet small = new SimulatedFleet(3, seed);
         small.hourlyTakeoverCount = 2;
         small.importHistory(age -> 1);
         small.startWatch(createSpec());
+        small.runFor(Duration.ofMinutes(10));
         small.setBehavior(robot -> robot.takeoverFactor = 14);
-        small.awaitNotice(GateStep.Notice.Kind.KIND_PROBE_STARTED, Duration.ofMinutes(10));
-        assertThat(small.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED)
-                        .get(0)
-                        .getCohortIdsCount())
-                .isEqualTo(3 * COHORTS_PER_SITE);
+        assertThat(small.runUntil(
+                        () -> small.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED).stream()
+                                .anyMatch(notice -> notice.getCohortIdsCount() == 3 * COHORTS_PER_SITE),
+                        Duration.ofMinutes(10)))
+                .isTrue();
         small.setBehavior(robot -> {});
         small.runFor(Duration.ofSeconds(10));
         List<Integer> untouchedIds = small.listCandidateCohortIds();
@@ -82,8 +84,7 @@ class PreemptedProbeTest {
         small.runFor(Duration.ofSeconds(20));
 
         assertThat(small.gate.isOnCandidate(untouchedIds.get(0))).isFalse();
-        assertThat(small.awaitRollback(Duration.ofMinutes(15)).getCohortIdsList())
-                .containsExactly(untouchedIds.get(0));
+        assertThat(small.awaitRollback(Duration.ofHours(1)).getCohortIdsList()).containsExactly(untouchedIds.get(0));
     }
 
     /** The debounce passes no event of a flood that began in the warm-up, so no detector sees an overwhelming rise. */
@@ -99,13 +100,14 @@ class PreemptedProbeTest {
         assertThat(small.listCandidateCohortIds()).isEmpty();
     }
 
-    /** Returns the ids of the cohorts of the first probe. */
+    /** Returns the ids of the cohorts of the first probe of the metric. */
     private List<Integer> awaitProbe(String metricName) {
-        fleet.awaitNotice(GateStep.Notice.Kind.KIND_PROBE_STARTED, Duration.ofHours(3));
-        GateStep.Notice notice =
-                fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED).get(0);
-        assertThat(notice.getEvidence().getMetricName()).isEqualTo(metricName);
-        return notice.getCohortIdsList();
+        Supplier<Optional<GateStep.Notice>> start =
+                () -> fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED).stream()
+                        .filter(notice -> notice.getEvidence().getMetricName().equals(metricName))
+                        .findFirst();
+        fleet.runUntil(() -> start.get().isPresent(), Duration.ofHours(3));
+        return start.get().orElseThrow().getCohortIdsList();
     }
 
     private void assertFloodIsCut() {

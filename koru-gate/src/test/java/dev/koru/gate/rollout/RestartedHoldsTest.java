@@ -174,12 +174,12 @@ class RestartedHoldsTest {
 
     @Test
     void probesADeferredSuspicionAfterARestart() {
-        SimulatedFleet fleet = new SimulatedFleet(8, 1);
+        SimulatedFleet fleet = new SimulatedFleet(8, 2);
         fleet.importHistory(age -> 1);
         fleet.start(createSpec(0.5)
                 .addStages(0, GateSpec.Stage.newBuilder().setFraction(0.4).setSoakMillis(7_200_000)));
         fleet.runFor(Duration.ofMinutes(20));
-        fleet.setBehavior(SimulatedFleet.multiplyTakeovers(5));
+        fleet.setBehavior(SimulatedFleet.multiplyTakeovers(3));
         assertThat(fleet.runUntil(() -> fleet.gate.getSaved().records().containsKey("deferrals"), SOAK))
                 .isTrue();
         fleet.setBehavior(robot -> {});

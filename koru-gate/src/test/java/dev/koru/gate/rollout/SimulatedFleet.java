@@ -9,6 +9,7 @@ import dev.koru.count.history.HistoryRow;
 import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.offline.OfflineGate;
 import dev.koru.gate.proto.GateSpec;
+import dev.koru.gate.state.Conditions;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.GateHold;
 import dev.koru.protocol.wire.GateStep;
@@ -18,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -229,6 +231,27 @@ final class SimulatedFleet {
         assertThat(runUntil(() -> !listNotices(kind).isEmpty(), timeout))
                 .as(() -> kind + " within " + timeout + "; " + describeState())
                 .isTrue();
+    }
+
+    /** Runs until a probe, which has taken {@code cohortIds} off the candidate, returns one of them. */
+    void awaitReturn(List<Integer> cohortIds) {
+        assertThat(runUntil(() -> cohortIds.stream().noneMatch(gate::isOnCandidate), Duration.ofMinutes(10)))
+                .as(() -> "a withdrawal; " + describeState())
+                .isTrue();
+        assertThat(runUntil(() -> cohortIds.stream().anyMatch(gate::isOnCandidate), Duration.ofHours(1)))
+                .as(() -> "a return; " + describeState())
+                .isTrue();
+    }
+
+    static List<Integer> listSiteCohortIds(int siteId) {
+        return IntStream.range(siteId * COHORTS_PER_SITE, (siteId + 1) * COHORTS_PER_SITE)
+                .boxed()
+                .toList();
+    }
+
+    /** Gives the gate the conditions of a cluster in which a controller of feature level 6 may become the leader. */
+    void disableSequentialProbes() {
+        gate.setConditions(new Conditions(0, true, false, false, Set.of(), Set.of(), false));
     }
 
     void assertNoRollback() {

@@ -16,21 +16,19 @@ class StaleProbeTest {
     void drawFirstPeriod() {
         fleet.startWatch(SimulatedFleet.createSpec(1));
         fleet.setBehavior(SimulatedFleet.multiplyTakeovers(30, robot -> robot.cohort.siteId() == 0));
-        assertThat(fleet.runUntil(this::isSiteReverted, Duration.ofMinutes(2))).isTrue();
-        assertThat(fleet.runUntil(() -> !isSiteReverted(), Duration.ofMinutes(2)))
-                .isTrue();
+        fleet.awaitReturn(SimulatedFleet.listSiteCohortIds(0));
     }
 
     @Test
     void decidesWhileAnotherPartitionIsLost() {
-        fleet.gate.setConditions(new Conditions(Long.MAX_VALUE, true, false, false, Set.of(), Set.of(0)));
+        fleet.gate.setConditions(new Conditions(Long.MAX_VALUE, true, false, false, Set.of(), Set.of(0), true));
         assertThat(fleet.awaitRollback(Duration.ofMinutes(30)).getCohortIdsList())
                 .containsExactly(0, 1, 2, 3, 4, 5);
     }
 
     @Test
     void waitsOnTheOldModelWhileItsOwnPartitionIsLost() {
-        fleet.gate.setConditions(new Conditions(Long.MAX_VALUE, true, false, false, Set.of(), Set.of(1)));
+        fleet.gate.setConditions(new Conditions(Long.MAX_VALUE, true, false, false, Set.of(), Set.of(1), true));
         fleet.runFor(Duration.ofSeconds(65));
         assertThat(fleet.runUntil(() -> !isSiteReverted(), Duration.ofHours(1))).isFalse();
         fleet.assertNoRollback();

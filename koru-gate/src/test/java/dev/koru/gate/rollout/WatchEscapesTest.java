@@ -11,7 +11,6 @@ import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
 import dev.koru.protocol.wire.GateStep.Notice.Kind;
-import dev.koru.protocol.wire.Scope;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -97,27 +96,21 @@ class WatchEscapesTest {
         assertThat(listProbeStarts("pick_failure")).isEmpty();
     }
 
-    /** The smallest bet of a local probe is x3, against which x2 looks like no harm. */
+    /** No hypothesis of the posterior odds is below x3, against which x2 looks like no harm. */
     @Test
-    void probeOfTheOnlySiteDoesNotClearADoubledRate() {
-        List<GateStep.Notice> siteNotices = LongStream.range(0, 20)
-                .mapToObj(seed -> {
+    void rollsBackADoubledRateAtTheOnlySite() {
+        long rollbackCount = LongStream.range(0, 20)
+                .filter(seed -> {
                     SimulatedFleet site = new SimulatedFleet(1, seed);
                     site.hourlyTakeoverCount = 1;
                     site.importHistory(age -> 1);
                     site.startWatch(createSpec());
                     site.setBehavior(multiplyTakeovers(2));
-                    site.runUntil(site.gate::hasEnded, Duration.ofHours(8));
-                    return site.steps;
+                    return site.runUntil(site.gate::hasEnded, Duration.ofHours(24));
                 })
-                .flatMap(steps -> steps.stream().flatMap(step -> step.getNoticesList().stream()))
-                .filter(notice -> notice.getEvidence().getScope().getKind() == Scope.Kind.KIND_SITE)
-                .toList();
+                .count();
 
-        assertThat(siteNotices)
-                .map(GateStep.Notice::getKind)
-                .contains(Kind.KIND_PROBE_STARTED)
-                .doesNotContain(Kind.KIND_PROBE_CLEARED);
+        assertThat(rollbackCount).isGreaterThanOrEqualTo(15);
     }
 
     @Test
@@ -128,7 +121,8 @@ class WatchEscapesTest {
 
         fleet.assertNoRollback();
         assertThat(listProbeStarts("takeover"))
-                .filteredOn(notice -> notice.getCohortIdsCount() > SimulatedFleet.COHORTS_PER_SITE)
+                .filteredOn(
+                        notice -> notice.getEvidence().getNotesList().contains("The rise is small, but it has lasted."))
                 .hasSize(1);
     }
 
@@ -239,15 +233,16 @@ class WatchEscapesTest {
             unprobed.runFor(Duration.ofSeconds(30));
 
             assertThat(unprobed.listNotices(Kind.KIND_ALARM))
-                    .filteredOn(notice ->
-                            notice.getPage() && notice.getEvidence().getScope().getKind() == Scope.Kind.KIND_SITE)
-                    .map(notice -> notice.getEvidence().getScope().getId())
+                    .filteredOn(GateStep.Notice::getPage)
+                    .flatMap(GateStep.Notice::getCohortIdsList)
+                    .map(cohortId -> cohortId / SimulatedFleet.COHORTS_PER_SITE)
                     .containsOnly(siteId);
         }
     }
 
     @Test
-    void newLeaderDoesNotRepeatTheWashoutOfAProbe() {
+    void newLeaderDoesNotRepeatTheWashoutOfAFixedPeriod() {
+        fleet.disableSequentialProbes();
         FleetCounts counts = new FleetCounts();
         Gate follower = new Gate(fleet.gate.getPlan(), counts, fleet.nowMillis);
         fleet.setBehavior(multiplyTakeovers(5, robot -> robot.cohort.siteId() == 1));

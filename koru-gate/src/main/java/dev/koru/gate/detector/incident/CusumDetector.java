@@ -7,7 +7,6 @@ import dev.koru.gate.design.Tolerances;
 import dev.koru.gate.detector.Cusum;
 import dev.koru.gate.detector.Detector;
 import dev.koru.gate.detector.FindingBuffer;
-import dev.koru.gate.detector.ShareCusum;
 import dev.koru.gate.detector.canary.CohortRule;
 import dev.koru.gate.detector.canary.SiteRule;
 import dev.koru.gate.state.EventLog;
@@ -25,8 +24,8 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
- * Raises anomalies about unprobed cohorts on the candidate, per scope and incident metric. Fast tests react to single
- * events, and {@link WindowCusum} to windows. All compare with baselines, so they can only start probes.
+ * Finds what the {@link PosteriorDetector} does not: silence and crashes, by a test that reacts to single events, and small, late
+ * or concentrated rises, by tests of windows. All compare with baselines, so they can only start probes.
  */
 public final class CusumDetector implements Detector {
     public static final long WINDOW_MILLIS = 240_000;
@@ -40,9 +39,6 @@ public final class CusumDetector implements Detector {
     /** An alarm is about the fleet if the rate outside its scope is above this ratio, which a busy shift does not reach. */
     private static final double MIN_FLEET_RISE_RATIO = 1.7;
 
-    private static final double SHARE_THRESHOLD = 12;
-    private static final double COHORT_SHARE_THRESHOLD = 8;
-
     /** An anomaly waits for the cohort and site rules, which need no probe, until its rise is this old. */
     private static final long MAX_DEFERRAL_MILLIS = 1_200_000;
 
@@ -55,12 +51,6 @@ public final class CusumDetector implements Detector {
         double rate;
 
         float largestSiteRate;
-
-        /** A cohort's share of its site's events, or a metric's share of all events at a site. */
-        ShareCusum share = new ShareCusum();
-
-        /** The timely events of a site so far. */
-        int eventCount;
     }
 
     private final RolloutContext context;
@@ -117,8 +107,6 @@ public final class CusumDetector implements Detector {
         for (int index = 0; index < previous.detectors.length; index++) {
             ScopeState detector = getDetector(mapping.getNewScope(index / metricCount), index % metricCount);
             detector.fast = previous.detectors[index].fast;
-            detector.share = previous.detectors[index].share;
-            detector.eventCount = previous.detectors[index].eventCount;
         }
         slow.inheritScores(previous.slow, mapping);
         repeats.inheritScores(previous.repeats, mapping);
@@ -133,7 +121,10 @@ public final class CusumDetector implements Detector {
         if (kind == IncidentKind.TIMELY && !locallyProbedCohorts.get(cohort)) {
             grossHarm.addCandidateEvent(cohort, metric);
         }
-        if (layout.isAvailability(metric) && context.assignments.isProbed(cohort)) {
+        if (layout.isAvailability(metric)
+                && context.findProbe(cohort)
+                        .filter(probe -> layout.isAvailability(probe.getMetric()))
+                        .isPresent()) {
             return;
         }
         if (watched[cohort] && kind != IncidentKind.RECOUNT) {
@@ -147,9 +138,7 @@ public final class CusumDetector implements Detector {
             for (int scope : layout.getScopes(cohort)) {
                 addScopeEvent(scope, metric, kind == IncidentKind.TIMELY);
             }
-            if (kind == IncidentKind.TIMELY && !layout.isAvailability(metric)) {
-                addShareEvent(cohort, metric);
-            }
+
         } else if (kind == IncidentKind.RECOUNT && !context.offsets.isActive(cohort)) {
             addScopeEvent(cohort, metric, true);
         }
@@ -248,17 +237,20 @@ public final class CusumDetector implements Detector {
         mildRises.finishWindow();
     }
 
-    /** Forgets the evidence of every scope of which {@code probedCohorts} are half or more. */
     public void onProbeStarted(int probedScope, List<Integer> probedCohorts) {
         for (int cohort : probedCohorts) {
             locallyProbedCohorts.set(cohort, !layout.isPooled(probedScope));
             updateCohort(cohort);
         }
+    }
+
+    /** Forgets the evidence in {@code metric} of every scope of which {@code probedCohorts} are half or more. */
+    public void resetScores(List<Integer> probedCohorts, int metric) {
         Map<Integer, Integer> probedCounts = new HashMap<>();
         probedCohorts.forEach(cohort ->
                 Arrays.stream(layout.getScopes(cohort)).forEach(scope -> probedCounts.merge(scope, 1, Integer::sum)));
         probedCounts.forEach((scope, count) -> {
-            for (int metric = 0; metric < metricCount && 2 * count >= layout.getMembers(scope).length; metric++) {
+            if (2 * count >= layout.getMembers(scope).length) {
                 resetScores(scope, metric);
             }
         });
@@ -266,7 +258,7 @@ public final class CusumDetector implements Detector {
 
     public void resetScores(int scope, int metric) {
         getDetector(scope, metric).fast.resetScore();
-        getDetector(scope, metric).share.resetScore();
+
         slow.resetScore(scope, metric);
         if (layout.isPooled(scope)) {
             repeats.resetScore(scope, metric);
@@ -285,7 +277,7 @@ public final class CusumDetector implements Detector {
     private void addScopeEvent(int scope, int metric, boolean timely) {
         ScopeState detector = getDetector(scope, metric);
         slow.addEvent(scope, metric);
-        if (timely) {
+        if (timely && layout.isAvailability(metric)) {
             detector.fast.addEvent(context.getTimeSeconds());
             if (detector.fast.getScore() >= Cusum.THRESHOLD) {
                 fastAlarms.add(scope * metricCount + metric);
@@ -306,9 +298,8 @@ public final class CusumDetector implements Detector {
         if (!context.assignments.isProbed(cohort) && onCandidate) {
             locallyProbedCohorts.clear(cohort);
         }
-        // Such a probe can take hours, and tests no other incident metric.
+
         watched[cohort] = onCandidate
-                && (!context.assignments.isProbed(cohort) || context.stopProbeCohorts.get(cohort))
                 && (workingCounts[cohort] > 0
                         || context.observations.getCohort(cohort).isKnown());
         for (int metric = 0; metric < metricCount; metric++) {
@@ -344,34 +335,6 @@ public final class CusumDetector implements Detector {
             detector.fast.setDrainRate(
                     detector.rate > 0 ? MARGIN * detector.rate + SHOCK_EXCESS * shockRate : 0,
                     context.getTimeSeconds());
-        }
-    }
-
-    private void addShareEvent(int cohort, int metric) {
-        int site = layout.getSite(cohort);
-        ScopeState siteDetector = getDetector(site, metric);
-        siteDetector.eventCount++;
-        testShare(cohort, metric, siteDetector.eventCount, getDetector(cohort, metric).rate / siteDetector.rate);
-        int totalCount = 0;
-        double totalRate = 0;
-        for (int other = 0; other < metricCount; other++) {
-            if (!layout.isAvailability(other)) {
-                totalCount += getDetector(site, other).eventCount;
-                totalRate += getDetector(site, other).rate
-                        * slow.getFleetLevel(other)
-                        * slow.getImprovementFactor(other, metric);
-            }
-        }
-        testShare(site, metric, totalCount, siteDetector.rate * slow.getFleetLevel(metric) / totalRate);
-    }
-
-    /** A scope that a probe has cleared evidently has rises of its own, so only the stricter tests remain. */
-    private void testShare(int scope, int metric, int referenceCount, double usualShare) {
-        ShareCusum share = getDetector(scope, metric).share;
-        if (share.addEvent(referenceCount, usualShare > 0 ? usualShare : 1, context.getTimeMillis())
-                        >= (layout.isCohort(scope) ? COHORT_SHARE_THRESHOLD : SHARE_THRESHOLD)
-                && context.offsets.getOffset(scope).getClearCount() == 0) {
-            raiseAnomaly(scope, metric, share.getEventCount(), share.getExpectedCount(), share.getStartMillis());
         }
     }
 

@@ -20,6 +20,9 @@ import java.util.BitSet;
  */
 public record FloodCounts(
         int rawCount, int timelyCount, int secondCount, double durationSeconds, double usualRate, double robotCount) {
+    /** A flood is read from this long before a switch to the old model. */
+    public static final long LOOKBACK_MILLIS = 20_000;
+
     /** An obstruction of three robots and one ordinary event give four. */
     private static final int MIN_TIMELY_COUNT = 5;
 
@@ -28,9 +31,8 @@ public record FloodCounts(
     private static final int MIN_SECOND_COUNT = 4;
 
     // Incidents repeat, so in a usual shock of this ratio a few close ones give as many raw events as a flood. The
-    // timely
-    // events need these log likelihood ratios against it: the first where a switch chose the window, the second where
-    // the events did.
+    // timely events need these log likelihood ratios against it: the first where a switch chose the window, the second
+    // where the events did.
     private static final double SHOCK_RATIO = 5;
     private static final double MIN_SPREAD_STRENGTH = 6;
     private static final double MIN_FLOOD_STRENGTH = 12;
@@ -76,6 +78,12 @@ public record FloodCounts(
                 countWorkingRobots(context, cohorts));
     }
 
+    /** Reads the events on the candidate in the last LOOKBACK_MILLIS. */
+    public static FloodCounts readLatestCounts(RolloutContext context, int metric, int[] cohorts) {
+        return readCounts(
+                context, metric, cohorts, true, context.getTimeMillis() - LOOKBACK_MILLIS, context.getTimeMillis());
+    }
+
     /** Returns how many robots of {@code cohorts} usually work; at least 1. */
     public static double countWorkingRobots(RolloutContext context, int[] cohorts) {
         return Math.max(
@@ -110,6 +118,11 @@ public record FloodCounts(
                 && getHourlyRatePerRobot() >= MIN_HOURLY_RATE
                 && !isFlood()
                 && 1000 * durationSeconds <= CanaryDetector.DIRECT_RULE_MILLIS;
+    }
+
+    /** Returns whether the rate is overwhelming, but has been so for only a few seconds. */
+    public boolean isEarlyRise() {
+        return isOverwhelming() && 1000 * durationSeconds < CanaryDetector.DIRECT_RULE_MILLIS;
     }
 
     public boolean isSustained() {

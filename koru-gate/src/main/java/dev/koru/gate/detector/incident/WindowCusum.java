@@ -55,10 +55,7 @@ final class WindowCusum {
     private final float[] recentCounts;
     private final float[] recentExpectedCounts;
 
-    /** By metric, the fleet's observed over expected events in the last window; at least 1. */
-    private final double[] fleetLevels;
-
-    /** The same over about the last half hour, without the minimum. */
+    /** By metric, the fleet's observed over expected events in about the last half hour. */
     private final double[] recentFleetLevels;
 
     WindowCusum(Layout layout, Baselines baselines) {
@@ -73,9 +70,8 @@ final class WindowCusum {
         runExpectedCounts = new float[windowCounts.length];
         recentCounts = new float[windowCounts.length];
         recentExpectedCounts = new float[windowCounts.length];
-        fleetLevels = new double[metricCount];
-        Arrays.fill(fleetLevels, 1);
-        recentFleetLevels = fleetLevels.clone();
+        recentFleetLevels = new double[metricCount];
+        Arrays.fill(recentFleetLevels, 1);
     }
 
     /** Returns what one window adds to the score of a scope that has no reference but its baseline. */
@@ -91,7 +87,7 @@ final class WindowCusum {
         mapping.copyScopes(previous.runExpectedCounts, runExpectedCounts, metricCount);
         mapping.copyScopes(previous.recentCounts, recentCounts, metricCount);
         mapping.copyScopes(previous.recentExpectedCounts, recentExpectedCounts, metricCount);
-        System.arraycopy(previous.fleetLevels, 0, fleetLevels, 0, metricCount);
+
         System.arraycopy(previous.recentFleetLevels, 0, recentFleetLevels, 0, metricCount);
     }
 
@@ -103,15 +99,11 @@ final class WindowCusum {
         windowExpectedCounts[getIndex(scope, metric)] += (float) count;
     }
 
-    double getFleetLevel(int metric) {
-        return fleetLevels[metric];
-    }
-
     /**
      * Returns the factor, at most 1, by which {@code other} has fallen further than {@code metric} in the whole fleet. A
      * candidate that improves one metric must not make the others look high.
      */
-    double getImprovementFactor(int other, int metric) {
+    private double getImprovementFactor(int other, int metric) {
         return Math.min(1, recentFleetLevels[other] / Math.min(1, recentFleetLevels[metric]));
     }
 
@@ -132,13 +124,6 @@ final class WindowCusum {
                 }
             }
         }
-        int fleetIndex = getIndex(layout.getFleetScope(), 0);
-        Arrays.setAll(
-                fleetLevels,
-                metric -> Math.max(
-                        1,
-                        ActivityLevel.shrinkLevel(
-                                windowCounts[fleetIndex + metric], windowExpectedCounts[fleetIndex + metric])));
         for (int index = getIndex(layout.getFirstPooledScope(), 0); index < windowCounts.length; index++) {
             recentCounts[index] = RECENT_DECAY * recentCounts[index] + windowCounts[index];
             recentExpectedCounts[index] = RECENT_DECAY * recentExpectedCounts[index] + windowExpectedCounts[index];
@@ -159,7 +144,8 @@ final class WindowCusum {
     private boolean updateScore(int scope, int metric) {
         int index = getIndex(scope, metric);
         int count = windowCounts[index];
-        if (count == 0 && scores[index] == 0) {
+        // In a single cohort, the rises that only this test finds are mostly errors of the baseline.
+        if ((count == 0 && scores[index] == 0) || (layout.isCohort(scope) && !layout.isAvailability(metric))) {
             return false;
         }
         scores[index] += (float) Math.min(

@@ -1,0 +1,529 @@
+package dev.koru.gate.scheduler;
+
+import dev.koru.gate.detector.canary.ArmCounts;
+import dev.koru.gate.detector.canary.RiseAttribution;
+import dev.koru.gate.detector.incident.PosteriorDetector;
+import dev.koru.gate.experiment.EProcess;
+import dev.koru.gate.proto.ProbeRecord;
+import dev.koru.gate.proto.SequentialRecord;
+import dev.koru.gate.state.Assignments;
+import dev.koru.gate.state.Finding;
+import dev.koru.gate.state.RolloutContext;
+import dev.koru.gate.step.Decision;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Locale;
+
+/**
+ * Withdraws a scope from the candidate, and clears it if the rise continues on the old model. Otherwise {@link RandomizedReturns}
+ * give single cohorts the candidate for a few events each, until an exact randomization test proves the harm or the returns refute it.
+ */
+final class SequentialProbe extends Probe implements IncidentProbe {
+    /** A return ends at most this long after its last event has arrived. All that end together share one saved step. */
+    private static final long TICK_MILLIS = 500;
+
+    /** From this log e-value, only clear harm in another metric ends the probe without a verdict. */
+    static final double PROTECTED_LOG_E_VALUE = 2;
+
+    /** The odds at the start are limited to this far above their threshold, so that a few returns can refute any anomaly. */
+    private static final double MAX_START_MARGIN = 2;
+
+    // The probe clears once the log odds are this far below their threshold, or the returns have this log likelihood
+    // ratio against a small rise.
+    private static final double RELEASE_MARGIN = 2.5;
+    private static final double REFUTING_LOG_RATIO = 3.5;
+    private static final double SMALL_RATIO = 2;
+
+    /** Below this log e-value, a new test with a smaller level would decide sooner. */
+    private static final double RESTART_LOG_E_VALUE = -4;
+
+    // From the first of these levels, a rise on the old model is accepted. From the second it may be harm that outlasts
+    // a switch.
+    private static final double MIN_ACCEPTED_LEVEL = 1.3;
+    private static final double LARGE_LEVEL = 2.3;
+
+    /** The returns begin after this long, also if the old model's events have decided nothing. */
+    private static final long MAX_WAIT_MILLIS = Duration.ofHours(1).toMillis();
+
+    // An undecided probe leaves its cohorts on the old model with the first log e-value after half a day, and with the
+    // second after a day.
+    private static final double STRONG_LOG_E_VALUE = 4;
+    private static final double WEAK_LOG_E_VALUE = 1.5;
+
+    /** Before 100%, a pooled probe holds the stage, and has this much longer for a verdict. */
+    private static final long STAGE_EXTENSION_MILLIS = Duration.ofHours(18).toMillis();
+
+    /** Clear harm keeps cohorts that have no switches for a return on the old model for this long. */
+    private static final long EXHAUSTED_TIMEOUT_MILLIS = Duration.ofHours(6).toMillis();
+
+    private static final long TIMEOUT_CHECK_INTERVAL_MILLIS = 10_000;
+
+    private final PosteriorDetector detector;
+    private final ProbeBudget budget;
+    private final ScopeAttribution attribution;
+    private final SequentialRecord.Builder record;
+    private final int cell;
+    private final int[] metrics;
+    private final ReversalPhase reversal;
+    private final OldModelCounts oldModel;
+    private final RandomizedReturns returns;
+    private final AgedCohorts agedCohorts;
+
+    /** The sample's cohorts that may be on the candidate. */
+    private final BitSet exposedCohorts = new BitSet();
+
+    /** By index in {@link #metrics}, the entries of the event log that have been read. */
+    private final long[] readCounts;
+
+    private long tickMillis;
+    private long freshMillis;
+    private long nextTimeoutCheckMillis;
+
+    SequentialProbe(
+            RolloutContext context,
+            int number,
+            ProbeRecord.Builder state,
+            ProbeBudget budget,
+            ScopeAttribution attribution) {
+        super(context, number, state);
+        this.budget = budget;
+        this.attribution = attribution;
+        detector = attribution.detector;
+        record = state.getSequentialBuilder();
+        int signal = record.getAllMetrics()
+                ? detector.getSignals().getSum()
+                : detector.getSignals().findSignal(state.getMetric());
+        cell = detector.getCell(state.getScope(), signal);
+        metrics = detector.getSignals().listMetrics(signal);
+        reversal = new ReversalPhase(this);
+        oldModel = new OldModelCounts(this, detector);
+        returns = new RandomizedReturns(this, detector, oldModel);
+        agedCohorts = new AgedCohorts(this, detector);
+        readCounts = Arrays.stream(metrics)
+                .mapToLong(context.eventLog::getEventCount)
+                .toArray();
+        freshMillis = context.getTimeMillis();
+    }
+
+    int getCell() {
+        return cell;
+    }
+
+    int getSignal() {
+        return detector.getSignal(cell);
+    }
+
+    int[] getMetrics() {
+        return metrics;
+    }
+
+    boolean testsFlood() {
+        return record.getFloodScore() > 0;
+    }
+
+    /** Returns whether {@code cohort} has neither left the rollout nor been taken by another probe. */
+    boolean hasCohort(int cohort) {
+        return context.findProbe(cohort).orElse(null) == this;
+    }
+
+    void returnCohort(int cohort) {
+        exposedCohorts.set(cohort);
+        context.assignments.setProbeArm(cohort, Assignments.Arm.CANDIDATE);
+    }
+
+    @Override
+    void startFirstPeriod(Decision decision) {
+        state.addHarmTests(EProcess.createTest(state.getScope(), state.getMetric()));
+        record.setThresholdLogOdds(detector.getThreshold(cell))
+                .setBuildUpMillis(Math.min(
+                        TIMEOUT_MILLIS,
+                        context.offsets.getOffset(state.getScope()).getRiseAgeMillis()));
+        record.setLogOdds(
+                record.getStartedByOdds()
+                        ? Math.min(detector.getLogOdds(cell), getMaxStartLogOdds())
+                        : getMaxStartLogOdds());
+        adoptOdds();
+        if (context.layout.isPooled(state.getScope())
+                && context.stage.getSchedule().isLast()
+                && state.getStartAgeMillis() >= RecurrentAnomalies.MIN_AGE_MILLIS
+                && state.getSuspectedRatio() < RiseAttribution.OVERWHELMING_RATIO
+                && record.getBuildUpMillis() == 0
+                && !testsFlood()
+                && !record.getConfirmsGrossHarm()) {
+            agedCohorts.selectCohorts(decision.getRandom());
+        }
+        streamSample().forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
+        state.setNextDrawMillis(context.getTimeMillis() + ReversalPhase.START_DELAY_MILLIS);
+        saveState();
+    }
+
+    /** Gives this replica's detector the saved odds, when it first sees the probe. */
+    void adoptOdds() {
+        detector.adoptOdds(cell, record.getLogOdds());
+    }
+
+    @Override
+    Outcome advanceProbe(Decision decision) {
+        readmitCohorts(decision);
+        if (context.getTimeMillis() - tickMillis < TICK_MILLIS && state.getPeriodMillis() > 0) {
+            return Outcome.OPEN;
+        }
+        tickMillis = context.getTimeMillis();
+        readEvents(decision);
+        boolean changed = agedCohorts.advanceTime(getLogEValue() < PROTECTED_LOG_E_VALUE
+                && decision.getConditions().isDataFresh());
+        Outcome outcome = Outcome.OPEN;
+        if (state.getPeriodMillis() == 0) {
+            changed |= finishReversal(decision);
+        } else {
+            if (oldModel.advanceTime(decision)) {
+                streamSample().filter(context.assignments::isOnCandidate).forEach(exposedCohorts::set);
+            }
+            changed |= returns.finishPeriods(decision);
+            boolean wasProving = record.getProving();
+            outcome = computeOutcome(decision);
+            withdrawCohorts();
+            changed |= wasProving != record.getProving();
+            if (outcome == Outcome.OPEN && record.getProving() && tickMillis >= state.getNextDrawMillis()) {
+                changed |= returns.drawPeriods(decision);
+            }
+        }
+        if (changed) {
+            // A refused step then differs from this record, so the probe is rebuilt without its open periods.
+            record.setLogOdds(detector.getLogOdds(cell)).setDrawCount(record.getDrawCount() + 1);
+            saveState();
+        }
+        return outcome;
+    }
+
+    @Override
+    boolean yieldsTo(Finding anomaly, boolean dominant) {
+        if (detector.getSignals().findSignal(anomaly.metric()) < 0 || anomaly.isMild() || state.hasSurge()) {
+            return false;
+        }
+        if (anomaly.isFlood()) {
+            return yieldsToFlood(anomaly.metric())
+                    || (yieldsToLocalFloods() && !context.layout.isPooled(anomaly.scope()));
+        }
+        if (reversal.awaitsVerdict()
+                || hasCanaryReversal()
+                || (record.getConfirmsGrossHarm() && state.getPeriodMillis() == 0)) {
+            return dominant && streamCohorts().anyMatch(context.assignments::isOnCandidate);
+        }
+        int otherCell = detector.getCell(anomaly);
+        if (anomaly.confirmsGrossHarm()
+                || !detector.getSignals().shareMetric(getSignal(), detector.getSignal(otherCell))) {
+            return dominant || anomaly.confirmsGrossHarm();
+        }
+        return otherCell != cell
+                && getLogEValue() < PROTECTED_LOG_E_VALUE
+                && ((record.getBuildUpMillis() == 0
+                                || (precedesBuildUp() && anomaly.hasOdds() && attribution.isClear(anomaly)))
+                        ? anomaly.hasOdds() || anomaly.scope() > state.getScope()
+                        : anomaly.scope() > state.getScope()
+                                && context.offsets.getOffset(anomaly.scope()).getRiseAgeMillis() > 0);
+    }
+
+    /** A return ends at a flood of any metric, so a probe that is proving one has no reason to yield. */
+    @Override
+    public boolean yieldsToFlood(int metric) {
+        return state.getPeriodMillis() == 0
+                ? reversal.yieldsToFlood(metric)
+                : !testsFlood() && record.getBuildUpMillis() == 0;
+    }
+
+    @Override
+    public boolean yieldsToLocalFloods() {
+        return state.getPeriodMillis() == 0 && reversal.yieldsToLocalFloods();
+    }
+
+    @Override
+    public double estimateRatio() {
+        return testsFlood() ? RiseAttribution.OVERWHELMING_RATIO : IncidentProbe.estimateRatio(state, 1);
+    }
+
+    @Override
+    public boolean favorsHarm() {
+        return computeReturnLogRatio() > 0;
+    }
+
+    @Override
+    public boolean pointsToCandidate() {
+        return reversal.awaitsVerdict()
+                || getLogEValue()
+                        >= Math.max(
+                                Math.log(computeRobotShare() / MAX_MEAN_LEFT_SHARE),
+                                getUndecidedMillis() >= TIMEOUT_MILLIS ? WEAK_LOG_E_VALUE : STRONG_LOG_E_VALUE);
+    }
+
+    @Override
+    public void suspendPeriods(long nextDrawMillis) {
+        if (state.getPeriodMillis() > 0 || state.getSampleSize() > 0) {
+            streamCohorts().forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
+            state.setNextDrawMillis(nextDrawMillis);
+            saveState();
+        }
+    }
+
+    @Override
+    public void saveOutcome(boolean cleared) {
+        int scope = state.getScope();
+        boolean continued = oldModel.continues(0);
+        // The level still has the time before a leak of both models, so the test alone shows that.
+        boolean accepted = oldModel.isFlooded()
+                || (continued && record.getBuildUpMillis() > 0)
+                || (oldModel.getLevel() > MIN_ACCEPTED_LEVEL && (continued || record.getOldExpectedCount() > 10));
+        if (accepted) {
+            AcceptedRises.acceptRise(
+                    this,
+                    metrics,
+                    Math.max(
+                            continued && record.getBuildUpMillis() > 0 ? OldModelCounts.CONTINUED_RATIO : 1,
+                            oldModel.getLevel()),
+                    oldModel.isFlooded());
+        }
+        if (record.getBuildUpMillis() > 0) {
+            clearRiseAge();
+            RecurrentAnomalies.forgetRises(context, scope, state.getMetric());
+        } else if (cleared && !accepted && agedCohorts.haveRisen()) {
+            RecurrentAnomalies.requestRetest(context, scope, state.getStartAgeMillis(), state);
+        } else if (cleared && !accepted && (state.getSampleSize() == 0 || record.getAgedRiseCount() > 0)) {
+            RecurrentAnomalies.recordEndedRise(context, state);
+        }
+    }
+
+    /** Lets this replica's detector start afresh, after the cohorts have returned to the candidate. */
+    void resetOdds() {
+        detector.limitOdds(cell, record.getThresholdLogOdds() - RELEASE_MARGIN);
+        detector.recordClear(
+                cell,
+                state.getCohortsList().stream()
+                        .mapToInt(context.layout::getRobotCount)
+                        .sum());
+    }
+
+    /** Returns the scope of the rollback for {@link Outcome#HARM}. */
+    int selectVerdictScope() {
+        return attribution.narrowToCanaries(
+                record.getStartedByOdds() && !testsFlood() && record.getBuildUpMillis() == 0
+                        ? returns.findWorstCohort().stream()
+                                .map(cohort -> attribution.narrowVerdict(cell, cohort))
+                                .findAny()
+                                .orElse(state.getScope())
+                        : state.getScope());
+    }
+
+    /** Returns a sentence for operators. */
+    String describeProgress() {
+        if (!record.getProving()) {
+            return String.format(
+                    Locale.ROOT,
+                    "On the old model, the cohorts have lately had %.0f events where %.1f were expected.",
+                    record.getOldCount(),
+                    record.getOldExpectedCount());
+        }
+        return String.format(
+                Locale.ROOT,
+                "%d random returns to the candidate %s. The odds of harm by the exact test are %.3g to 1, and a rollback needs %.0f to 1.",
+                record.getReturnCount(),
+                testsFlood()
+                        ? "were ended at the start of any flood"
+                        : String.format(
+                                Locale.ROOT,
+                                "had %.0f events where %.1f were expected",
+                                state.getCandidateObservedCount(),
+                                state.getCandidateExpectedCount()),
+                Math.exp(getLogEValue()),
+                1 / state.getLevel());
+    }
+
+    private void readEvents(Decision decision) {
+        for (int index = 0; index < metrics.length; index++) {
+            int metric = metrics[index];
+            if (context.eventLog.getEventCount(metric) > readCounts[index]) {
+                context.eventLog.visitEvents(metric, readCounts[index], 0, (timeMillis, cohort, flags) -> {
+                    oldModel.addEvent(cohort, flags);
+                    agedCohorts.addEvent(cohort, flags);
+                    returns.addEvent(metric, timeMillis, cohort, flags, decision.getRandom());
+                });
+                readCounts[index] = context.eventLog.getEventCount(metric);
+            }
+        }
+    }
+
+    /** Returns whether the {@link ReversalPhase} has just ended. */
+    private boolean finishReversal(Decision decision) {
+        if (decision.getConditions().isDataFresh() || streamSample().anyMatch(decision::hasFreshData)) {
+            freshMillis = tickMillis;
+        } else {
+            if (tickMillis - freshMillis >= STALE_DATA_TIMEOUT_MILLIS) {
+                streamSample().forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
+            }
+            return false;
+        }
+        if (tickMillis < state.getNextDrawMillis()
+                || reversal.advancePhase(hasCanaryReversal(), decision)
+                || (state.getFloodRate() > 0 && awaitsExcludedCohorts())) {
+            return false;
+        }
+        state.setPeriodMillis(CohortPeriod.getWashoutMillis(context));
+        if (state.getFloodRate() > 0) {
+            // The reversal has had a quiet return, or a flood that the controls share.
+            record.setFloodScore(Math.min(1, record.getFloodScore()));
+        }
+        return true;
+    }
+
+    /** The error rate of a {@link Reversal} is not proven, so the frequent probes of moderate odds have none. */
+    private boolean hasCanaryReversal() {
+        return record.getBuildUpMillis() == 0
+                && (record.getClearStart() || context.stage.getIndex() == 0)
+                && Reversal.isRunning(context, state);
+    }
+
+    /** A return is part of the experiment, so it also ends in a freeze window. */
+    private void withdrawCohorts() {
+        for (int cohort = exposedCohorts.nextSetBit(0); cohort >= 0; cohort = exposedCohorts.nextSetBit(cohort + 1)) {
+            if (returns.isReturned(cohort)) {
+                continue;
+            }
+            exposedCohorts.clear(cohort);
+            if (hasCohort(cohort)) {
+                context.assignments.setProbeArm(cohort, Assignments.Arm.OLD);
+            }
+        }
+    }
+
+    private Outcome computeOutcome(Decision decision) {
+        if (record.getProving() && getHarmProgress() >= 1) {
+            return Outcome.HARM;
+        }
+        if (awaitsExcludedCohorts()) {
+            return Outcome.OPEN;
+        }
+        if (precedesBuildUp() && detector.getLogOdds(cell) >= PosteriorDetector.CLEAR_LOG_ODDS) {
+            cancelBuildUp();
+        }
+        double logEValue = getLogEValue();
+        boolean canClear =
+                decision.getConditions().isDataFresh() || streamSample().anyMatch(decision::hasFreshData);
+        if (awaitsBuildUp()) {
+            canClear = false;
+        } else if (oldModel.continues(Math.max(0, logEValue))) {
+            boolean large = oldModel.isFlooded() || oldModel.getLevel() > LARGE_LEVEL;
+            if (!large
+                    || record.getBuildUpMillis() > 0
+                    || getElapsedMillis()
+                            >= AcceptedRises.computeWaitMillis(context, state.getScope(), state.getStartMillis())) {
+                return canClear ? Outcome.CLEAR : Outcome.OPEN;
+            }
+            oldModel.limitScore();
+            record.setCarryOverMillis(getElapsedMillis());
+            stopProof();
+            return Outcome.OPEN;
+        }
+        if (canClear && logEValue < PROTECTED_LOG_E_VALUE && isRefuted()) {
+            return Outcome.CLEAR;
+        }
+        if (logEValue < RESTART_LOG_E_VALUE && record.getBuildUpMillis() == 0) {
+            stopProof();
+        }
+        if (!record.getProving()
+                && (oldModel.hasEnded()
+                        || record.getBuildUpMillis() > 0
+                        || getElapsedMillis() >= MAX_WAIT_MILLIS + record.getCarryOverMillis())) {
+            if (record.getCarryOverMillis() > 0) {
+                oldModel.resetLevel();
+            }
+            record.setProving(true);
+            state.setLevel(budget.spendLevel(state.getScope(), state.getMetric()));
+        }
+        return hasTimedOut() ? Outcome.UNDECIDED : Outcome.OPEN;
+    }
+
+    /** Returns whether the first returns are still too young to show harm that builds up. */
+    private boolean awaitsBuildUp() {
+        return getElapsedMillis() < PeriodPlanner.BUILD_UP_FACTOR * (double) record.getBuildUpMillis();
+    }
+
+    /** Returns whether a rise on the candidate would be too early for the harm that this probe awaits. */
+    private boolean precedesBuildUp() {
+        return getElapsedMillis() < PeriodPlanner.EARLIEST_BUILD_UP_FACTOR * (double) record.getBuildUpMillis();
+    }
+
+    /** Continues with short returns. If those refute the harm, the next probe awaits the age that the returns had reached. */
+    private void cancelBuildUp() {
+        clearRiseAge();
+        stopProof();
+        state.setStartAgeMillis(getElapsedMillis());
+        record.clearBuildUpMillis()
+                .setAgedRiseCount(
+                        getElapsedMillis() >= RecurrentAnomalies.MIN_AGE_MILLIS ? AgedCohorts.MIN_RISE_COUNT : 0);
+        detector.limitOdds(cell, getMaxStartLogOdds());
+        saveState();
+    }
+
+    private void clearRiseAge() {
+        context.offsets.setOffset(
+                state.getScope(),
+                context.offsets.getOffset(state.getScope()).toBuilder()
+                        .clearRiseAgeMillis()
+                        .build());
+    }
+
+    private void stopProof() {
+        record.setProving(false);
+        returns.discardPeriods();
+        state.setHarmTests(0, EProcess.createTest(state.getScope(), state.getMetric()));
+    }
+
+    /** Harm that builds up is absent from the first hours of each return, so only the exact test can refute it. */
+    private boolean isRefuted() {
+        if (record.getBuildUpMillis() > 0) {
+            return getLogEValue() < -RELEASE_MARGIN;
+        }
+        if (record.getStartedByFlood() || testsFlood()) {
+            return !testsFlood();
+        }
+        double logRatio = computeReturnLogRatio();
+        if (logRatio < -REFUTING_LOG_RATIO - oldModel.getSizeScore() / 2) {
+            return true;
+        }
+        return record.getStartedByOdds()
+                && logRatio <= 0
+                && detector.getLogOdds(cell) - attribution.computeRivalLogOdds(this)
+                        < record.getThresholdLogOdds() - RELEASE_MARGIN - oldModel.getSizeScore() / 2;
+    }
+
+    /** Weighs the smallest rise that the anomaly allows against none, in the finished returns. This is no exact test. */
+    double computeReturnLogRatio() {
+        return new ArmCounts(state.getCandidateObservedCount(), state.getCandidateExpectedCount())
+                .computeEvidence(Math.max(SMALL_RATIO, Math.sqrt(state.getSuspectedRatio())), 1);
+    }
+
+    private boolean hasTimedOut() {
+        if (tickMillis < nextTimeoutCheckMillis) {
+            return false;
+        }
+        nextTimeoutCheckMillis = tickMillis + TIMEOUT_CHECK_INTERVAL_MILLIS;
+        if (streamSample().noneMatch(context::hasSwitchesForDraw) && !returns.hasOpenPeriods()) {
+            return pointsToCandidate()
+                    || streamCohorts().findAny().isEmpty()
+                    || !record.getClearStart()
+                    || getElapsedMillis() >= EXHAUSTED_TIMEOUT_MILLIS;
+        }
+        return getUndecidedMillis() >= (pointsToCandidate() ? TIMEOUT_MILLIS / 2 : 2 * TIMEOUT_MILLIS);
+    }
+
+    /** Returns the time that counts toward the timeouts. */
+    private long getUndecidedMillis() {
+        boolean holdsStage = context.layout.isPooled(state.getScope())
+                && !context.stage.getSchedule().isLast();
+        return getElapsedMillis() - record.getBuildUpMillis() - (holdsStage ? STAGE_EXTENSION_MILLIS : 0);
+    }
+
+    private double getMaxStartLogOdds() {
+        return record.getThresholdLogOdds() + MAX_START_MARGIN;
+    }
+}
