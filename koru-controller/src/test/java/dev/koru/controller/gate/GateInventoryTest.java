@@ -182,10 +182,7 @@ class GateInventoryTest {
                 true,
                 null));
         cluster.runSeconds(10);
-        // Two chance events can start a probe in the hotfix.
-        assertThat(listGateActions())
-                .filteredOn(action -> !action.equals("rollout.probe"))
-                .containsExactly("rollout.draw");
+        assertThat(listGateActions()).containsExactly("rollout.draw");
     }
 
     @Test

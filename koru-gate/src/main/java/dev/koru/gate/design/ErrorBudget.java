@@ -22,6 +22,7 @@ public final class ErrorBudget {
     private static final double FIRST_METRIC_SHARE = 0.6;
     private static final double FLEET_SHARE = 0.85;
     private static final int MIN_NOMINAL_PROBE_COUNT = 10;
+    private static final int SHORT_SERIES_COUNT = 2;
 
     /** The kinds of probe, each with its own share. Ordinals are part of the stored format. */
     public enum ProbeTier {
@@ -79,7 +80,7 @@ public final class ErrorBudget {
         // Most bad models are bad from their first hours, so half of the share goes to a short series.
         return budget
                 * tier.share
-                * (getSeriesShare(number, MIN_NOMINAL_PROBE_COUNT)
+                * (getSeriesShare(number, SHORT_SERIES_COUNT)
                         + getSeriesShare(number, Math.max(MIN_NOMINAL_PROBE_COUNT, local ? layout.getSiteCount() : 0)))
                 / 2;
     }

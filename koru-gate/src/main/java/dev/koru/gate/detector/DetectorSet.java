@@ -18,6 +18,7 @@ import dev.koru.gate.detector.incident.CusumDetector;
 import dev.koru.gate.detector.incident.FloodRule;
 import dev.koru.gate.detector.incident.GrossHarmRule;
 import dev.koru.gate.detector.incident.PosteriorDetector;
+import dev.koru.gate.state.Finding;
 import dev.koru.gate.state.RolloutContext;
 import dev.koru.gate.state.ScopeMapping;
 import dev.koru.protocol.BuiltInMetrics;
@@ -221,7 +222,11 @@ public final class DetectorSet implements CountListener {
 
     /** Runs the due tests of {@code detector}, and queues its findings for the leader. */
     public void collectFindings(Detector detector) {
-        detector.detectFindings().forEach(context.findings::addFinding);
+        for (Finding finding : detector.detectFindings()) {
+            if (!SharedFloodFilter.isShared(context, finding)) {
+                context.findings.addFinding(finding);
+            }
+        }
     }
 
     private void markCriticalEvents(int cohort) {

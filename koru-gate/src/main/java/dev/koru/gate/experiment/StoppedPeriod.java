@@ -12,6 +12,9 @@ public final class StoppedPeriod {
     /** Each bet is on the ratio to one of these powers. */
     private static final double[] BET_EXPONENTS = {0.6, 1};
 
+    /** A harmed scope can have a spared cohort, or a wrong baseline. This bounds the loss of one period. */
+    private static final double UNHARMED_PROBABILITY = 0.08;
+
     private static final double MAX_LOG_RATIO = Math.log(1000);
     private static final double FLOOD_LOG_RATIO = Math.log(100);
 
@@ -130,6 +133,7 @@ public final class StoppedPeriod {
             return FLOOD_LOG_RATIO;
         }
         double seconds = hasStoppedEarly() ? lastEventSeconds : timeoutSeconds;
-        return Math.min(MAX_LOG_RATIO, eventCount * Math.log(bet) - (bet - 1) * rate * seconds);
+        double logRatio = Math.min(MAX_LOG_RATIO, eventCount * Math.log(bet) - (bet - 1) * rate * seconds);
+        return Math.log(UNHARMED_PROBABILITY + (1 - UNHARMED_PROBABILITY) * Math.exp(logRatio));
     }
 }

@@ -109,6 +109,7 @@ final class DecisionPolicy {
         } else if (!decision.isFinal()) {
             scheduler.advanceProbes(decision);
         }
+        scheduler.recordRollbacks(decision);
         return decision.buildStep(saved.stepCount());
     }
 

@@ -8,6 +8,7 @@ import dev.koru.gate.state.RolloutContext;
 import dev.koru.gate.state.WorkLog;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -45,8 +46,8 @@ final class AcceptedRises {
         return Math.round(Math.min((double) MAX_WAIT_MILLIS, millis));
     }
 
-    /** Multiplies the offsets of {@code metrics} in the scope of {@code probe} by {@code level}. */
-    static void acceptRise(SequentialProbe probe, int[] metrics, double level, boolean flooded) {
+    /** Multiplies the offsets in the scope of {@code probe} by {@code levels}, which is by index in the probe's metrics. */
+    static void acceptRise(SequentialProbe probe, IntToDoubleFunction levels, boolean flooded) {
         RolloutContext context = probe.context;
         int scope = probe.state.getScope();
         int count = countRecurrences(context, scope, probe.state.getStartMillis());
@@ -54,8 +55,11 @@ final class AcceptedRises {
                 context.offsets.getOffset(scope).toBuilder().clearFactors();
         IntStream.range(0, context.layout.getIncidentMetricCount())
                 .forEach(metric -> offset.addFactors((float) context.offsets.getFactor(scope, metric)));
-        Arrays.stream(metrics)
-                .forEach(metric -> offset.setFactors(metric, (float) (level * offset.getFactors(metric))));
+        int[] metrics = probe.getMetrics();
+        for (int index = 0; index < metrics.length; index++) {
+            offset.setFactors(
+                    metrics[index], (float) (levels.applyAsDouble(index) * offset.getFactors(metrics[index])));
+        }
         offset.setExpiryMillis(context.getTimeMillis()
                         + Math.max(
                                 computeLifetimeMillis(count),

@@ -34,11 +34,16 @@ final class AgedCohorts {
     /** The floor of the score, so that a cohort soon shows a rise that begins later. */
     private static final double MIN_QUIET_SCORE = -3;
 
+    // A cohort whose rate in this window is overwhelming keeps the candidate for at most this long after its rise.
+    private static final long FLOOD_ONSET_MILLIS = 2000;
+    private static final long MAX_FLOOD_WAIT_MILLIS = 8000;
+
     private final SequentialProbe probe;
     private final RolloutContext context;
     private final ProbeRecord.Builder state;
     private final PosteriorDetector detector;
     private final Map<Integer, Double> scoresByCohort = new HashMap<>();
+    private final Map<Integer, Long> riseMillisByCohort = new HashMap<>();
     private long tickMillis;
 
     AgedCohorts(SequentialProbe probe, PosteriorDetector detector) {
@@ -116,7 +121,17 @@ final class AgedCohorts {
             context.findings.addFinding(
                     Finding.ofFlood(cohort, probe.getMetric(), counts.getRate(), counts.usualRate()));
         }
-        return counts.isEarlyRise();
+        long riseMillis = riseMillisByCohort.computeIfAbsent(cohort, key -> tickMillis);
+        return counts.isEarlyRise()
+                || (tickMillis - riseMillis < MAX_FLOOD_WAIT_MILLIS
+                        && FloodCounts.readCounts(
+                                        context,
+                                        probe.getMetric(),
+                                        new int[] {cohort},
+                                        true,
+                                        tickMillis - FLOOD_ONSET_MILLIS,
+                                        tickMillis)
+                                .isOverwhelming());
     }
 
     private int[] listCohorts() {

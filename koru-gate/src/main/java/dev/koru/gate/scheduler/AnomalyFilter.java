@@ -29,7 +29,7 @@ public final class AnomalyFilter {
 
     // Without looks, an anomaly of at least this ratio waits at most this long for the rate rule.
     private static final double MIN_RATE_RULE_RATIO = 5;
-    private static final long MAX_RATE_RULE_DELAY_MILLIS = 30_000;
+    private static final long MAX_RATE_RULE_DELAY_MILLIS = 60_000;
 
     private static final long LOOKBACK_MILLIS = Duration.ofHours(6).toMillis();
 
@@ -109,6 +109,7 @@ public final class AnomalyFilter {
                             .setObservedCount(anomaly.observedCount())
                             .setExpectedCount(anomaly.expectedCount())
                             .setNote(anomaly.note())
+                            .setLogOdds(anomaly.hasOdds() ? detector.getLogOdds(detector.getCell(anomaly)) : 0)
                             .setStartMillis(run.startMillis)
                             .setDueMillis(context.getTimeMillis() + computeDelayMillis(anomaly, run))
                             .build());
@@ -124,7 +125,7 @@ public final class AnomalyFilter {
                     .filter(deferral -> deferral.getStartMillis() < context.eventLog.getStartMillis()
                             || !isSharedByControls(
                                     toAnomaly(deferral), readRun(toAnomaly(deferral), deferral.getStartMillis())))
-                    .forEach(deferral -> due.add(toAnomaly(deferral)));
+                    .forEach(deferral -> due.add(releaseDeferral(deferral)));
             deferrals.clear();
         }
         context.records.writeRecord(
@@ -140,6 +141,15 @@ public final class AnomalyFilter {
                                 : context.assignments.isOnCandidate(cohort) ? -1 : 0)
                         .sum()
                 >= 0;
+    }
+
+    /** Without its odds, any open probe would explain an anomaly from before a restart. */
+    private Finding releaseDeferral(Deferral deferral) {
+        Finding anomaly = toAnomaly(deferral);
+        if (anomaly.hasOdds() && deferral.getStartMillis() < context.eventLog.getStartMillis()) {
+            detector.adoptOdds(detector.getCell(anomaly), deferral.getLogOdds());
+        }
+        return anomaly;
     }
 
     private static Finding toAnomaly(Deferral deferral) {

@@ -164,6 +164,24 @@ public final class ExperimentScheduler {
         }
     }
 
+    /** Lowers the evidence that later verdicts need for the metrics of the partial rollbacks in {@code decision}. */
+    public void recordRollbacks(Decision decision) {
+        if (!decision.hasRollback()
+                || decision.isFinal()
+                || !decision.getConditions().supportsSequentialProbes()) {
+            return;
+        }
+        decision.getStep().getRollbacksList().stream()
+                .filter(rollback -> !rollback.getUndecided())
+                .forEach(budget::recordRollback);
+        for (Probe probe : probes.values()) {
+            if (probe instanceof SequentialProbe sequential) {
+                sequential.adoptProvenLevel();
+                sequential.saveState();
+            }
+        }
+    }
+
     /**
      * Ends all probes before a promotion without a watch. One of a large rise has had no time to decide, and nothing would
      * test its cohorts again, so they stay on the old model.
@@ -203,7 +221,7 @@ public final class ExperimentScheduler {
                 .toList()) {
             if (Arrays.stream(layout.getMembers(anomaly.scope())).noneMatch(takenCohorts::get)
                     && !attribution.isExplained(anomaly)) {
-                probeAnomaly(anomaly, decision)
+                probeAnomaly(attribution.widenAnomaly(anomaly), decision)
                         .ifPresent(probe -> probe.streamCohorts().forEach(takenCohorts::set));
                 preemptedCohorts.clear();
             }
@@ -274,6 +292,7 @@ public final class ExperimentScheduler {
                     .setStartedByOdds(anomaly.hasOdds())
                     .setConfirmsGrossHarm(anomaly.confirmsGrossHarm())
                     .setClearStart(clear)
+                    .setMergesSites(anomaly.mergesSites())
                     .setStartedByFlood(anomaly.isFlood())
                     .setFloodScore(anomaly.isFlood() ? RandomizedReturns.START_FLOOD_SCORE : 0);
         }
@@ -302,6 +321,7 @@ public final class ExperimentScheduler {
         }
         probe.state
                 .getSequentialBuilder()
+                .setMergesSites(probe.state.getSequential().getMergesSites() || anomaly.mergesSites())
                 .setClearStart(probe.state.getSequential().getClearStart() || attribution.isClear(anomaly));
         probe.saveState();
         decision.addNotice(
@@ -388,8 +408,9 @@ public final class ExperimentScheduler {
                     sequential.adoptOdds();
                 }
             }
+        } else if (previous instanceof SequentialProbe refused && refused.state.getPeriodMillis() == 0) {
+            attribution.detector.repeatReport(refused.getCell());
         } else if (previous instanceof SequentialProbe ended
-                && ended.state.getPeriodMillis() > 0
                 && ended.state.getCohortsList().stream()
                         .anyMatch(cohort -> assignments.isOnCandidate(cohort) && !assignments.isProbed(cohort))) {
             ended.resetOdds();
@@ -528,8 +549,7 @@ public final class ExperimentScheduler {
                     probe.state.getHarmTestsBuilder(0).setScope(scope);
                     probeEvidence = describeProbe(probe);
                 }
-                budget.recordRollback(
-                        layout.isPooled(scope) ? IntStream.empty() : context.streamEligible(scope), probe.getMetric());
+
                 // The odds of the overlapping scopes become relative to this verdict.
                 attribution.detector.limitOdds(attribution.detector.getCell(scope, sequential.getSignal()), 0);
             }

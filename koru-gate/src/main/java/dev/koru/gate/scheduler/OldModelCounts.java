@@ -7,9 +7,11 @@ import dev.koru.gate.proto.SequentialRecord;
 import dev.koru.gate.state.EventLog;
 import dev.koru.gate.state.RolloutContext;
 import dev.koru.gate.step.Decision;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Tests whether the rise of a {@link SequentialProbe} continues on the old model, with Wald's sequential test against the expected rate. */
 final class OldModelCounts {
@@ -18,7 +20,7 @@ final class OldModelCounts {
 
     // The scores from which the rise has ended or continues, in a scope without events.
     private static final double ENDED_SCORE = 1.5;
-    private static final double CONTINUED_SCORE = 2;
+    private static final double CONTINUED_SCORE = 3;
 
     /** Both grow with the logarithm of the events that the scope expects in this time, because its evidence is cheap. */
     private static final double SIZE_SECONDS = 300;
@@ -47,6 +49,11 @@ final class OldModelCounts {
     private final SequentialRecord.Builder record;
     private final BitSet countedCohorts = new BitSet();
     private final Map<Integer, Repeats> repeatsByCohort = new HashMap<>();
+    // By index in the probe's metrics: the recent counted events, their expected number, and their expected share.
+    private final double[] metricCounts;
+    private final double[] metricExpectedCounts;
+    private final double[] metricShares;
+
     private double countedRate;
     private double scopeRate;
     private boolean flooded;
@@ -58,14 +65,18 @@ final class OldModelCounts {
         this.detector = detector;
         context = probe.context;
         record = probe.state.getSequentialBuilder();
+        metricCounts = new double[probe.getMetrics().length];
+        metricExpectedCounts = new double[metricCounts.length];
+        metricShares = new double[metricCounts.length];
     }
 
-    /** Adds an entry of the {@link EventLog}. */
-    void addEvent(int cohort, int flags) {
+    /** Adds an entry of the {@link EventLog} for the probe's metric at {@code index}. */
+    void addEvent(int index, int cohort, int flags) {
         if (!countedCohorts.get(cohort) || (flags & EventLog.ON_CANDIDATE) != 0) {
             return;
         }
         if ((flags & EventLog.COUNTED) != 0) {
+            metricCounts[index]++;
             record.setOldCount(record.getOldCount() + 1)
                     .setContinuationScore(record.getContinuationScore() + Math.log(CONTINUED_RATIO));
         } else {
@@ -83,6 +94,11 @@ final class OldModelCounts {
                         Math.max(MIN_SCORE, record.getContinuationScore() - (CONTINUED_RATIO - 1) * expectedCount))
                 .setOldCount(retention * record.getOldCount())
                 .setOldExpectedCount(retention * (record.getOldExpectedCount() + expectedCount));
+        for (int index = 0; index < metricCounts.length; index++) {
+            metricCounts[index] *= retention;
+            metricExpectedCounts[index] =
+                    retention * (metricExpectedCounts[index] + metricShares[index] * expectedCount);
+        }
         tickMillis = nowMillis;
         if (nowMillis < nextSumMillis) {
             return false;
@@ -146,6 +162,23 @@ final class OldModelCounts {
         return (record.getOldCount() + 1) / (record.getOldExpectedCount() + 1);
     }
 
+    /** Returns the same for the probe's metric at {@code index}. A probe of all metrics must not accept the rise of one for the others. */
+    double getMetricLevel(int index) {
+        return metricCounts.length == 1
+                ? getLevel()
+                : (metricCounts[index] + getLevel()) / (metricExpectedCounts[index] + 1);
+    }
+
+    /** Returns the level plus its standard error, or that of one metric less its standard error if that is higher. */
+    double getUpperLevel() {
+        return Math.max(
+                getLevel() * (1 + 1 / Math.sqrt(record.getOldCount() + 1)),
+                IntStream.range(0, metricCounts.length)
+                        .mapToDouble(index -> getMetricLevel(index) * (1 - 1 / Math.sqrt(metricCounts[index] + 1)))
+                        .max()
+                        .orElseThrow());
+    }
+
     /** Returns the same, nearer to 1 while there are few events. */
     double getShrunkLevel() {
         return (record.getOldCount() + PRIOR_EVENT_COUNT) / (record.getOldExpectedCount() + PRIOR_EVENT_COUNT);
@@ -154,10 +187,12 @@ final class OldModelCounts {
     /** Forgets the level, because the rise has ended. */
     void resetLevel() {
         record.clearOldCount().clearOldExpectedCount();
+        Arrays.fill(metricCounts, 0);
+        Arrays.fill(metricExpectedCounts, 0);
     }
 
     private double getContinuedScore() {
-        return CONTINUED_SCORE + getSizeScore();
+        return Math.max(CONTINUED_SCORE, 2 + getSizeScore());
     }
 
     private double countRepeats(int cohort) {
@@ -169,6 +204,7 @@ final class OldModelCounts {
         long washoutMillis = CohortPeriod.getWashoutMillis(context);
         countedCohorts.clear();
         countedRate = 0;
+        Arrays.fill(metricShares, 0);
         scopeRate = 0;
         int workingSum = 0;
         int floodingSum = 0;
@@ -183,6 +219,9 @@ final class OldModelCounts {
                             >= washoutMillis + (hasReturned && record.getProving() ? record.getCarryOverMillis() : 0)
                     && decision.hasFreshData(cohort)) {
                 countedCohorts.set(cohort);
+                for (int index = 0; index < metricShares.length; index++) {
+                    metricShares[index] += context.offsets.getRate(probe.getMetrics()[index], cohort) * workingCount;
+                }
                 countedRate += rate
                         * Math.max(
                                 0,
@@ -194,6 +233,8 @@ final class OldModelCounts {
                 floodingSum += isFlooding(cohort) ? workingCount : 0;
             }
         }
+        double totalRate = Arrays.stream(metricShares).sum() + Double.MIN_NORMAL;
+        Arrays.setAll(metricShares, index -> metricShares[index] / totalRate);
         flooded = floodingSum > 0 && 2 * floodingSum >= workingSum;
     }
 }

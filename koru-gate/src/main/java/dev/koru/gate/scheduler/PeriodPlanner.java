@@ -22,8 +22,14 @@ final class PeriodPlanner {
 
     private static final double MAX_PROBABILITY = 0.25;
 
-    /** The least probability, or 1 / n for n cohorts if that is higher. TARGET_EVENT_RATE alone would allow many minutes without a return. */
-    private static final double MIN_PROBABILITY = 1 / 12.0;
+    /** TARGET_EVENT_RATE alone would allow a wide scope many minutes without a return. */
+    private static final double MIN_MEAN_PROBABILITY = 1 / 12.0;
+
+    /** The scope has a return at least this often on average, unless that needs more than MAX_PROBABILITY. */
+    private static final double MAX_RETURN_INTERVAL_SECONDS = 300;
+
+    /** Harm may multiply each cohort's rate or add to it. The expected excess follows the rate to this power. */
+    private static final double EXCESS_EXPONENT = 0.5;
 
     // A scope that would have fewer than QUIET_EVENT_COUNT harmed events in QUIET_SECONDS raises that up to this.
     private static final double MAX_QUIET_PROBABILITY = 0.4;
@@ -35,6 +41,8 @@ final class PeriodPlanner {
     private static final double DOUBT_PROBABILITY = 0.5;
     private static final double DOUBT_SPEEDUP = 3;
 
+    private static final double MAX_OVERDUE_PROBABILITY = 0.5;
+    private static final double MIN_RATIO = 2;
     private static final double MIN_PERIOD_LOG_RATIO = 0.6;
     private static final int MAX_EVENT_LIMIT = 6;
     private static final double MIN_TIMEOUT_SECONDS = 5;
@@ -60,6 +68,7 @@ final class PeriodPlanner {
 
     private final RolloutContext context;
     private final IntToDoubleFunction rates;
+    private final IntToDoubleFunction harmWeights;
     private final boolean floods;
     private final boolean doubtsHarm;
     private final long buildUpMillis;
@@ -67,14 +76,23 @@ final class PeriodPlanner {
     private final double washoutSeconds;
     private final int[] cohorts;
     private final boolean alternates;
+    private final double meanRobotRate;
     private final double weightScale;
+    private final double minWeightScale;
     private final double maxProbability;
 
     /**
      * @param drawable the cohorts that may return to the candidate
      * @param rates each cohort's events per second on the old model
+     * @param harmWeights each cohort's relative probability of having the scope's harm
      */
-    PeriodPlanner(SequentialProbe probe, int[] drawable, IntToDoubleFunction rates, RandomGenerator random) {
+    PeriodPlanner(
+            SequentialProbe probe,
+            int[] drawable,
+            IntToDoubleFunction rates,
+            IntToDoubleFunction harmWeights,
+            RandomGenerator random) {
+        this.harmWeights = harmWeights;
         context = probe.context;
         this.rates = rates;
         floods = probe.testsFlood();
@@ -83,6 +101,12 @@ final class PeriodPlanner {
         ratio = floods ? FLOOD_RATIO : Math.min(FLOOD_RATIO, probe.estimateRatio());
         washoutSeconds = (double) CohortPeriod.getWashoutMillis(context) / 1000;
         alternates = drawable.length >= MIN_ALTERNATING_COHORT_COUNT;
+        meanRobotRate = Arrays.stream(drawable).mapToDouble(rates).sum()
+                / Math.max(
+                        1,
+                        Arrays.stream(drawable)
+                                .map(context.observations::getWorkingCount)
+                                .sum());
         // A random few times as many as needed, so that all sites and classes take part, and of those the best.
         cohorts = Draw.shuffleValues(drawable, random).stream()
                 .limit((buildUpMillis > 0 ? 1L : 3L) * MAX_COHORT_COUNT)
@@ -99,6 +123,23 @@ final class PeriodPlanner {
                                                 / (1 + computeWashoutCost(cohort) / computeEventLimit(cohort)))
                                         .sum()
                         + 1e-12);
+        minWeightScale = Math.max(
+                MIN_MEAN_PROBABILITY
+                        / Arrays.stream(cohorts)
+                                .mapToDouble(this::computeWeight)
+                                .average()
+                                .orElse(1),
+                1
+                        / (MAX_RETURN_INTERVAL_SECONDS
+                                        * Arrays.stream(cohorts)
+                                                .mapToDouble(cohort -> computeWeight(cohort)
+                                                        / (washoutSeconds
+                                                                + computeTimeoutSeconds(
+                                                                        cohort,
+                                                                        computeEventLimit(cohort),
+                                                                        rates.applyAsDouble(cohort))))
+                                                .sum()
+                                + 1e-12));
         double harmedRate = ratio * Arrays.stream(cohorts).mapToDouble(rates).sum();
         maxProbability = Math.max(
                 MAX_PROBABILITY,
@@ -113,7 +154,13 @@ final class PeriodPlanner {
         return openPeriodCount < MAX_COHORT_COUNT;
     }
 
-    double computeProbability(int cohort) {
+    /** A return that is overdue becomes likelier, which bounds the wait. {@code missedProbability} is the mean number of returns in the draws since the latest. */
+    double computeProbability(int cohort, double missedProbability) {
+        double probability = computeProbability(cohort);
+        return Math.max(probability, Math.min(MAX_OVERDUE_PROBABILITY, probability * missedProbability));
+    }
+
+    private double computeProbability(int cohort) {
         if (buildUpMillis > 0) {
             return BUILD_UP_PROBABILITY;
         }
@@ -121,11 +168,9 @@ final class PeriodPlanner {
             return Math.min(MAX_FLOOD_PROBABILITY, FLOOD_RETURN_COUNT / cohorts.length);
         }
         return Math.max(
-                Math.min(MAX_PROBABILITY, Math.max(MIN_PROBABILITY, 1.0 / cohorts.length)),
+                Math.min(maxProbability, minWeightScale * computeWeight(cohort)),
                 Math.min(
-                        doubtsHarm
-                                ? DOUBT_PROBABILITY
-                                : maxProbability / (alternates ? Math.sqrt(computeEventLimit(cohort)) : 1),
+                        doubtsHarm ? DOUBT_PROBABILITY : maxProbability / Math.sqrt(computeEventLimit(cohort)),
                         weightScale * computeWeight(cohort)));
     }
 
@@ -142,19 +187,35 @@ final class PeriodPlanner {
         int usedSwitchCount =
                 context.layout.getSpec().getSwitchLimit() - context.assignments.countRemainingSwitches(cohort);
         int eventLimit = computeEventLimit(cohort) + (alternates ? 0 : usedSwitchCount / SWITCHES_PER_EVENT);
-        double timeoutSeconds = Math.min(
-                floods ? FLOOD_TIMEOUT_SECONDS : MAX_TIMEOUT_SECONDS, (eventLimit + 0.5) / ((ratio - 1) * rate));
+
         return StoppedPeriod.ofEventLimit(
                 probability,
                 rate,
-                floods ? Math.max(ratio, 1.5 / (FLOOD_TIMEOUT_SECONDS * rate)) : ratio,
+                floods ? Math.max(ratio, 1.5 / (FLOOD_TIMEOUT_SECONDS * rate)) : computeRatio(cohort),
                 eventLimit,
-                Math.max(MIN_TIMEOUT_SECONDS, timeoutSeconds));
+                computeTimeoutSeconds(cohort, eventLimit, rate));
+    }
+
+    private double computeTimeoutSeconds(int cohort, int eventLimit, double rate) {
+        return Math.max(
+                MIN_TIMEOUT_SECONDS,
+                Math.min(
+                        floods ? FLOOD_TIMEOUT_SECONDS : MAX_TIMEOUT_SECONDS,
+                        (eventLimit + 0.5) / ((computeRatio(cohort) - 1) * rate)));
+    }
+
+    /** Returns the ratio that {@code cohort} is expected to have if its scope is harmed. */
+    private double computeRatio(int cohort) {
+        double robotRate = rates.applyAsDouble(cohort) / Math.max(1, context.observations.getWorkingCount(cohort));
+        return floods || robotRate <= meanRobotRate
+                ? ratio
+                : Math.max(MIN_RATIO, 1 + (ratio - 1) * Math.pow(meanRobotRate / robotRate, 1 - EXCESS_EXPONENT));
     }
 
     /** A period counts about as many events as its washout costs, and enough for MIN_PERIOD_LOG_RATIO of evidence. */
     private int computeEventLimit(int cohort) {
-        double natsPerEvent = Math.log(ratio) - 1 + 1 / ratio;
+        double cohortRatio = computeRatio(cohort);
+        double natsPerEvent = Math.log(cohortRatio) - 1 + 1 / cohortRatio;
         return floods
                 ? 1
                 : (int) Math.min(
@@ -166,11 +227,13 @@ final class PeriodPlanner {
         return (ratio - 1) * rates.applyAsDouble(cohort) * washoutSeconds;
     }
 
-    /** Prefers cohorts whose washout is cheap, and that have many switches left. */
+    /** Prefers cohorts that probably have the harm, whose washout is cheap, and that have many switches left. */
     private double computeWeight(int cohort) {
         double usedShare = 1
                 - (double) context.assignments.countRemainingSwitches(cohort)
                         / context.layout.getSpec().getSwitchLimit();
-        return (alternates ? Math.max(0, 1 - 1.5 * usedShare) + 0.05 : 1) / Math.pow(1 + computeWashoutCost(cohort), 2);
+        return harmWeights.applyAsDouble(cohort)
+                * (alternates ? Math.max(0, 1 - 1.5 * usedShare) + 0.05 : 1)
+                / Math.pow(1 + computeWashoutCost(cohort), 2);
     }
 }

@@ -4,19 +4,19 @@ import dev.koru.gate.design.ErrorBudget;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.proto.ProbeBudgetRecord;
 import dev.koru.gate.state.RolloutContext;
+import dev.koru.protocol.wire.GateStep;
 import java.util.Arrays;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /** The durable count of a rollout's probes, which gives each its number and its level. */
 final class ProbeBudget {
     private static final String KEY = "probe-budget";
 
-    /**
-     * The level of a probe whose scope has a cohort that was rolled back for the same metric. It spends none of the budget, which
-     * bounds the probability of a good model's first rollback.
-     */
-    private static final double PROVEN_METRIC_LEVEL = 0.005;
+    // The least level of a probe once the gate has rolled back a cohort for the same metric, in the probe's scope or
+    // elsewhere.
+    // They are not part of the budget, which bounds the probability of a good model's first rollback.
+    private static final double PROVEN_SCOPE_LEVEL = 0.02;
+    private static final double PROVEN_METRIC_LEVEL = 0.002;
 
     private final RolloutContext context;
     private final Layout layout;
@@ -57,19 +57,19 @@ final class ProbeBudget {
         saveRecord(record.toBuilder().setSequentialProbeCount(record.getSequentialProbeCount() + 1));
     }
 
-    /** Records that a probe has rolled back {@code cohorts} for {@code metric}. */
-    void recordRollback(IntStream cohorts, int metric) {
+    /** Records the metric of {@code rollback}, for which the candidate is now known to be harmful. */
+    void recordRollback(GateStep.Rollback rollback) {
         ProbeBudgetRecord.Builder next = record.toBuilder();
-        cohorts.forEach(cohort -> next.putProvenMetricIds(layout.getCohortId(cohort), layout.getMetricId(metric)));
+        rollback.getCohortIdsList()
+                .forEach(cohortId ->
+                        next.putProvenMetricIds(cohortId, rollback.getEvidence().getMetricId()));
         saveRecord(next);
     }
 
     /** Returns the level that {@link #spendLevel} would. */
     double getNextLevel(int scope, int metric) {
         ErrorBudget.ProbeTier tier = getTier(scope, metric);
-        return isProven(scope, metric)
-                ? PROVEN_METRIC_LEVEL
-                : context.budget.getProbeLevel(tier, record.getProbeCountsOrDefault(tier.ordinal(), 0) + 1);
+        return context.budget.getProbeLevel(tier, record.getProbeCountsOrDefault(tier.ordinal(), 0) + 1);
     }
 
     /** Returns the level of a new test of {@code scope} and {@code metric}. */
@@ -80,11 +80,17 @@ final class ProbeBudget {
         return level;
     }
 
-    private boolean isProven(int scope, int metric) {
-        return record.getProvenMetricIdsCount() > 0
-                && Arrays.stream(layout.getMembers(scope))
-                        .anyMatch(cohort -> record.getProvenMetricIdsOrDefault(layout.getCohortId(cohort), -1)
-                                == layout.getMetricId(metric));
+    /** Returns the level that earlier rollbacks allow for a test of {@code scope} and {@code metric}; 0 if there were none. */
+    double getProvenLevel(int scope, int metric) {
+        int metricId = layout.getMetricId(metric);
+        if (!record.getProvenMetricIdsMap().containsValue(metricId)) {
+            return 0;
+        }
+        return Arrays.stream(layout.getMembers(scope))
+                        .anyMatch(cohort ->
+                                record.getProvenMetricIdsOrDefault(layout.getCohortId(cohort), -1) == metricId)
+                ? PROVEN_SCOPE_LEVEL
+                : PROVEN_METRIC_LEVEL;
     }
 
     private ErrorBudget.ProbeTier getTier(int scope, int metric) {

@@ -1,12 +1,17 @@
 package dev.koru.gate.scheduler;
 
+import dev.koru.gate.detector.canary.ArmCounts;
+import dev.koru.gate.detector.canary.RiseAttribution;
 import dev.koru.gate.detector.incident.ExpectedRates;
 import dev.koru.gate.detector.incident.PosteriorDetector;
 import dev.koru.gate.experiment.EProcess;
 import dev.koru.gate.proto.ProbeRecord;
+import dev.koru.gate.state.Finding;
 import dev.koru.gate.state.RolloutContext;
 import dev.koru.gate.step.Decision;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -33,9 +38,17 @@ final class RandomizedReturns {
     private final PosteriorDetector detector;
     private final OldModelCounts oldModel;
     private final Map<Integer, CohortPeriod> periodsByCohort = new LinkedHashMap<>();
-    private final Map<Integer, Integer> candidateEventCounts = new HashMap<>();
+    private final Map<Integer, ArmCounts> countsByCohort = new HashMap<>();
+    private final SiteWeights siteWeights;
+
+    /** The cohorts whose latest return ended in a flood. */
+    private final BitSet floodedCohorts = new BitSet();
+
     private @Nullable PeriodPlanner planner;
     private long nextPlanMillis;
+
+    /** The sum of the probabilities of the draws since the latest return. */
+    private double missedProbability;
 
     RandomizedReturns(SequentialProbe probe, PosteriorDetector detector, OldModelCounts oldModel) {
         this.probe = probe;
@@ -43,6 +56,17 @@ final class RandomizedReturns {
         this.oldModel = oldModel;
         context = probe.context;
         state = probe.state;
+        siteWeights = new SiteWeights(context);
+    }
+
+    /** Must be called before the withdrawal. */
+    void compareSites() {
+        if (context.layout.isPooled(state.getScope())) {
+            siteWeights.readLatestEvents(
+                    probe.streamCohorts().toArray(),
+                    probe.getMetrics(),
+                    cohort -> detector.getRates().getRate(cohort, probe.getSignal()));
+        }
     }
 
     boolean isReturned(int cohort) {
@@ -56,9 +80,19 @@ final class RandomizedReturns {
 
     /** Returns the cohort whose returns had the most events. */
     OptionalInt findWorstCohort() {
-        return candidateEventCounts.entrySet().stream().max(Map.Entry.comparingByValue()).stream()
+        return countsByCohort.entrySet().stream()
+                .max(Comparator.comparingDouble(entry -> entry.getValue().observedCount()))
+                .stream()
                 .mapToInt(Map.Entry::getKey)
                 .findAny();
+    }
+
+    /** Returns the log likelihood ratio of harm in the returns of the cohorts outside {@code scope}. */
+    double computeOutsideLogRatio(int scope) {
+        return countsByCohort.entrySet().stream()
+                .filter(entry -> !context.layout.isMember(entry.getKey(), scope))
+                .mapToDouble(entry -> entry.getValue().computeEvidence(probe.estimateRatio(), 1))
+                .sum();
     }
 
     void addEvent(int metric, long timeMillis, int cohort, int flags, RandomGenerator random) {
@@ -87,7 +121,7 @@ final class RandomizedReturns {
     /** Forgets the open periods. The e-process must be restarted too. */
     void discardPeriods() {
         periodsByCohort.clear();
-        candidateEventCounts.clear();
+        countsByCohort.clear();
         planner = null;
     }
 
@@ -101,6 +135,7 @@ final class RandomizedReturns {
                             .filter(cohort -> isDrawable(cohort, decision))
                             .toArray(),
                     cohort -> computeRate(cohort, true),
+                    siteWeights::getWeight,
                     decision.getRandom());
         }
         boolean returned = false;
@@ -118,8 +153,9 @@ final class RandomizedReturns {
     private boolean drawPeriod(PeriodPlanner plan, int cohort, RandomGenerator random) {
         // In a period of hours, some robot is likely to become faulty.
         boolean countsRepeats = state.getSequential().getBuildUpMillis() == 0 && !oldModel.hasFaultyRobots(cohort);
-        double probability = plan.computeProbability(cohort);
+        double probability = plan.computeProbability(cohort, missedProbability);
         boolean onCandidate = random.nextDouble() < probability;
+        missedProbability = onCandidate ? 0 : missedProbability + probability;
         periodsByCohort.put(
                 cohort,
                 new CohortPeriod(
@@ -149,9 +185,15 @@ final class RandomizedReturns {
         int floodScore = state.getSequential().getFloodScore();
         if (period.getFloodingMetric().isPresent() && state.getSequential().getBuildUpMillis() == 0) {
             floodScore++;
+            floodedCohorts.set(period.cohort);
             // The verdict names the metric that flooded.
             state.getHarmTestsBuilder(0).setMetric(period.getFloodingMetric().getAsInt());
         } else {
+            floodedCohorts.clear(period.cohort);
+            siteWeights.addCounts(
+                    period.cohort,
+                    new ArmCounts(period.bet.getEventCount(), period.getExpectedCount()),
+                    probe.estimateRatio());
             floodScore -= period.getExpectedCount() > 0
                             && (period.bet.getEventCount() == 0
                                     || !state.getSequential().getStartedByFlood())
@@ -165,7 +207,19 @@ final class RandomizedReturns {
         if (testedFlood != probe.testsFlood()) {
             nextPlanMillis = 0;
         }
-        candidateEventCounts.merge(period.cohort, period.bet.getEventCount(), Integer::sum);
+        countsByCohort.merge(
+                period.cohort, new ArmCounts(period.bet.getEventCount(), period.getExpectedCount()), ArmCounts::add);
+        if (!probe.testsFlood() && !context.layout.isCohort(state.getScope())) {
+            reportFloodedCohorts();
+        }
+    }
+
+    /** Gives each cohort whose flood the others do not share a probe of its own. A clear of the scope would return it to the flood. */
+    private void reportFloodedCohorts() {
+        floodedCohorts.stream()
+                .forEach(cohort -> context.findings.addFinding(Finding.ofFlood(
+                        cohort, state.getHarmTests(0).getMetric(), RiseAttribution.OVERWHELMING_RATIO, 1)));
+        floodedCohorts.clear();
     }
 
     private boolean isDrawable(int cohort, Decision decision) {

@@ -153,7 +153,10 @@ final class Reversal {
 
     /** Returns the rollback for {@link Verdict#HARM}: of the whole site if its other canaries have the rise too. */
     Finding createFinding() {
-        int scope = probe.getScope();
+        // The probe of a site with one canary shows nothing about its other cohorts.
+        int scope = probe.getCohortsCount() == 1 && !context.layout.isPooled(probe.getScope())
+                ? cohorts[0]
+                : probe.getScope();
         int site = context.layout.getSite(cohorts[0]);
         int[] neighbors =
                 context.streamEligible(site).filter(cohort -> cohort != scope).toArray();

@@ -19,6 +19,10 @@ final class ScopeAttribution {
     /** A pooled verdict reverts the whole rollout, so it needs this many times the odds of a local one. */
     private static final double POOLED_ODDS_RATIO = 5;
 
+    // A rise at this many sites, and this share of all, concerns the fleet.
+    private static final int MIN_WIDE_SITE_COUNT = 3;
+    private static final double MIN_WIDE_SITE_SHARE = 0.25;
+
     final PosteriorDetector detector;
 
     private final RolloutContext context;
@@ -41,6 +45,23 @@ final class ScopeAttribution {
     /** Returns false if {@code anomaly} has only the moderate odds that justify a cheap withdrawal. */
     boolean isClear(Finding anomaly) {
         return !anomaly.hasOdds() || detector.getLogOdds(detector.getCell(anomaly)) >= PosteriorDetector.CLEAR_LOG_ODDS;
+    }
+
+    /** Returns the fleet's anomaly instead of a site's, if many other sites are in probes of that signal. Each would need its own proof. */
+    Finding widenAnomaly(Finding anomaly) {
+        if (!anomaly.hasOdds() || anomaly.concernsAllMetrics() || !isSite(anomaly.scope())) {
+            return anomaly;
+        }
+        int cell = detector.getCell(anomaly);
+        long siteCount = 1
+                + streamCells()
+                        .filter(other -> other != cell
+                                && detector.getSignal(other) == detector.getSignal(cell)
+                                && isSite(detector.getScope(other)))
+                        .count();
+        return siteCount >= Math.max(MIN_WIDE_SITE_COUNT, MIN_WIDE_SITE_SHARE * layout.getSiteCount())
+                ? anomaly.widenToFleet(layout.getFleetScope())
+                : anomaly;
     }
 
     /** Returns whether the probe of another scope or signal explains the events of {@code anomaly} about as well. */
@@ -117,10 +138,17 @@ final class ScopeAttribution {
                 : scope;
     }
 
+    private boolean isSite(int scope) {
+        return !layout.isCohort(scope) && !layout.isPooled(scope);
+    }
+
     private IntStream streamRivals(int cell) {
+        return streamCells().filter(other -> other != cell && detector.overlaps(cell, other));
+    }
+
+    private IntStream streamCells() {
         return probes.stream()
                 .filter(SequentialProbe.class::isInstance)
-                .mapToInt(probe -> ((SequentialProbe) probe).getCell())
-                .filter(other -> other != cell && detector.overlaps(cell, other));
+                .mapToInt(probe -> ((SequentialProbe) probe).getCell());
     }
 }

@@ -35,16 +35,28 @@ final class SequentialProbe extends Probe implements IncidentProbe {
     private static final double REFUTING_LOG_RATIO = 3.5;
     private static final double SMALL_RATIO = 2;
 
+    /** The posterior odds test large rises, so their fall also refutes another detector's anomaly of this ratio. */
+    private static final double MIN_REFUTABLE_RATIO = 4;
+
+    /** A rise on the old model does not explain an anomaly of this many times its level. */
+    private static final double UNEXPLAINED_RATIO = 2;
+
+    /** After a clear, the log odds are at least this far below their threshold, so that two events do not repeat the probe. */
+    private static final double RESET_MARGIN = 4;
+
+    /** A verdict is narrowed to a part of its scope only if the other returns have less than this log likelihood ratio for harm. */
+    private static final double MAX_OUTSIDE_LOG_RATIO = 3;
+
     /** Below this log e-value, a new test with a smaller level would decide sooner. */
     private static final double RESTART_LOG_E_VALUE = -4;
 
     // From the first of these levels, a rise on the old model is accepted. From the second it may be harm that outlasts
     // a switch.
     private static final double MIN_ACCEPTED_LEVEL = 1.3;
-    private static final double LARGE_LEVEL = 2.3;
+    private static final double LARGE_LEVEL = 2.5;
 
     /** The returns begin after this long, also if the old model's events have decided nothing. */
-    private static final long MAX_WAIT_MILLIS = Duration.ofHours(1).toMillis();
+    private static final long MAX_WAIT_MILLIS = Duration.ofMinutes(20).toMillis();
 
     // An undecided probe leaves its cohorts on the old model with the first log e-value after half a day, and with the
     // second after a day.
@@ -140,9 +152,11 @@ final class SequentialProbe extends Probe implements IncidentProbe {
                         TIMEOUT_MILLIS,
                         context.offsets.getOffset(state.getScope()).getRiseAgeMillis()));
         record.setLogOdds(
-                record.getStartedByOdds()
-                        ? Math.min(detector.getLogOdds(cell), getMaxStartLogOdds())
-                        : getMaxStartLogOdds());
+                record.getBuildUpMillis() > 0
+                        ? 0
+                        : record.getStartedByOdds()
+                                ? Math.min(detector.getLogOdds(cell), getMaxStartLogOdds())
+                                : getMaxStartLogOdds());
         adoptOdds();
         if (context.layout.isPooled(state.getScope())
                 && context.stage.getSchedule().isLast()
@@ -153,9 +167,15 @@ final class SequentialProbe extends Probe implements IncidentProbe {
                 && !record.getConfirmsGrossHarm()) {
             agedCohorts.selectCohorts(decision.getRandom());
         }
+        returns.compareSites();
         streamSample().forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
         state.setNextDrawMillis(context.getTimeMillis() + ReversalPhase.START_DELAY_MILLIS);
         saveState();
+    }
+
+    /** Raises the level if the gate has rolled back other cohorts for this probe's metric. The caller saves the state. */
+    void adoptProvenLevel() {
+        state.setLevel(Math.max(state.getLevel(), budget.getProvenLevel(state.getScope(), state.getMetric())));
     }
 
     /** Gives this replica's detector the saved odds, when it first sees the probe. */
@@ -217,6 +237,7 @@ final class SequentialProbe extends Probe implements IncidentProbe {
             return dominant || anomaly.confirmsGrossHarm();
         }
         return otherCell != cell
+                && !record.getMergesSites()
                 && getLogEValue() < PROTECTED_LOG_E_VALUE
                 && ((record.getBuildUpMillis() == 0
                                 || (precedesBuildUp() && anomaly.hasOdds() && attribution.isClear(anomaly)))
@@ -275,13 +296,9 @@ final class SequentialProbe extends Probe implements IncidentProbe {
                 || (continued && record.getBuildUpMillis() > 0)
                 || (oldModel.getLevel() > MIN_ACCEPTED_LEVEL && (continued || record.getOldExpectedCount() > 10));
         if (accepted) {
+            double minLevel = continued && record.getBuildUpMillis() > 0 ? OldModelCounts.CONTINUED_RATIO : 1;
             AcceptedRises.acceptRise(
-                    this,
-                    metrics,
-                    Math.max(
-                            continued && record.getBuildUpMillis() > 0 ? OldModelCounts.CONTINUED_RATIO : 1,
-                            oldModel.getLevel()),
-                    oldModel.isFlooded());
+                    this, index -> Math.max(minLevel, oldModel.getMetricLevel(index)), oldModel.isFlooded());
         }
         if (record.getBuildUpMillis() > 0) {
             clearRiseAge();
@@ -295,7 +312,11 @@ final class SequentialProbe extends Probe implements IncidentProbe {
 
     /** Lets this replica's detector start afresh, after the cohorts have returned to the candidate. */
     void resetOdds() {
-        detector.limitOdds(cell, record.getThresholdLogOdds() - RELEASE_MARGIN);
+        detector.limitOdds(cell, record.getThresholdLogOdds() - RESET_MARGIN);
+        if (record.getConfirmsGrossHarm() || oldModel.continues(0)) {
+            // The rise on both models also explains the odds of the scope's parts.
+            detector.capOverlappingOdds(cell, -RESET_MARGIN);
+        }
         detector.recordClear(
                 cell,
                 state.getCohortsList().stream()
@@ -309,6 +330,7 @@ final class SequentialProbe extends Probe implements IncidentProbe {
                 record.getStartedByOdds() && !testsFlood() && record.getBuildUpMillis() == 0
                         ? returns.findWorstCohort().stream()
                                 .map(cohort -> attribution.narrowVerdict(cell, cohort))
+                                .filter(part -> returns.computeOutsideLogRatio(part) < MAX_OUTSIDE_LOG_RATIO)
                                 .findAny()
                                 .orElse(state.getScope())
                         : state.getScope());
@@ -340,10 +362,11 @@ final class SequentialProbe extends Probe implements IncidentProbe {
 
     private void readEvents(Decision decision) {
         for (int index = 0; index < metrics.length; index++) {
+            int metricIndex = index;
             int metric = metrics[index];
             if (context.eventLog.getEventCount(metric) > readCounts[index]) {
                 context.eventLog.visitEvents(metric, readCounts[index], 0, (timeMillis, cohort, flags) -> {
-                    oldModel.addEvent(cohort, flags);
+                    oldModel.addEvent(metricIndex, cohort, flags);
                     agedCohorts.addEvent(cohort, flags);
                     returns.addEvent(metric, timeMillis, cohort, flags, decision.getRandom());
                 });
@@ -410,8 +433,8 @@ final class SequentialProbe extends Probe implements IncidentProbe {
                 decision.getConditions().isDataFresh() || streamSample().anyMatch(decision::hasFreshData);
         if (awaitsBuildUp()) {
             canClear = false;
-        } else if (oldModel.continues(Math.max(0, logEValue))) {
-            boolean large = oldModel.isFlooded() || oldModel.getLevel() > LARGE_LEVEL;
+        } else if (oldModel.continues(Math.max(0, logEValue)) && !exceedsOldModel()) {
+            boolean large = oldModel.isFlooded() || oldModel.getUpperLevel() > LARGE_LEVEL;
             if (!large
                     || record.getBuildUpMillis() > 0
                     || getElapsedMillis()
@@ -431,6 +454,7 @@ final class SequentialProbe extends Probe implements IncidentProbe {
         }
         if (!record.getProving()
                 && (oldModel.hasEnded()
+                        || oldModel.continues(0)
                         || record.getBuildUpMillis() > 0
                         || getElapsedMillis() >= MAX_WAIT_MILLIS + record.getCarryOverMillis())) {
             if (record.getCarryOverMillis() > 0) {
@@ -438,8 +462,18 @@ final class SequentialProbe extends Probe implements IncidentProbe {
             }
             record.setProving(true);
             state.setLevel(budget.spendLevel(state.getScope(), state.getMetric()));
+            adoptProvenLevel();
         }
         return hasTimedOut() ? Outcome.UNDECIDED : Outcome.OPEN;
+    }
+
+    /** Returns whether the rise on the old model is far too small for the anomaly, as it is if a shock coincides with harm. */
+    private boolean exceedsOldModel() {
+        return !oldModel.isFlooded()
+                && !record.getConfirmsGrossHarm()
+                && record.getBuildUpMillis() == 0
+                && record.getStartedByOdds()
+                && estimateRatio() > UNEXPLAINED_RATIO * oldModel.getUpperLevel();
     }
 
     /** Returns whether the first returns are still too young to show harm that builds up. */
@@ -490,8 +524,9 @@ final class SequentialProbe extends Probe implements IncidentProbe {
         if (logRatio < -REFUTING_LOG_RATIO - oldModel.getSizeScore() / 2) {
             return true;
         }
-        return record.getStartedByOdds()
-                && logRatio <= 0
+        return (record.getStartedByOdds()
+                        ? logRatio <= 0
+                        : state.getSuspectedRatio() >= MIN_REFUTABLE_RATIO && logRatio < 0)
                 && detector.getLogOdds(cell) - attribution.computeRivalLogOdds(this)
                         < record.getThresholdLogOdds() - RELEASE_MARGIN - oldModel.getSizeScore() / 2;
     }

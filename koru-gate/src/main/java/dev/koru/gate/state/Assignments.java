@@ -141,6 +141,21 @@ public final class Assignments {
         return observations.getTimeMillis() < states[cohort].washoutEndMillis || isWarmingUp(cohort);
     }
 
+    /** Probed cohorts are no controls, because they were selected for their events. Ineligible ones may run the model of another rollout. */
+    public boolean isControl(int cohort) {
+        return isEligible(cohort) && !isOnCandidate(cohort) && !isProbed(cohort);
+    }
+
+    /** Returns whether {@code cohort} is in the part of its washout that the rollout's spec declares. */
+    public boolean isInDeclaredWarmUp(int cohort) {
+        State state = states[cohort];
+        return isWarmingUp(cohort)
+                || observations.getTimeMillis()
+                        < state.washoutEndMillis
+                                - getWashoutMillis(state)
+                                + layout.getSpec().getWarmUpMillis();
+    }
+
     /** Returns whether robots of {@code cohort} have just started the candidate, whatever its assignment. */
     public boolean isWarmingUp(int cohort) {
         return warmUps.isWarmingUp(cohort);

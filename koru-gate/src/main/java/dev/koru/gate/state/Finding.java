@@ -27,6 +27,7 @@ public record Finding(
     private static final String ODDS_NOTE = "The latest events on the candidate point to a large rise.";
     private static final String ALL_METRICS_NOTE =
             "The latest events on the candidate point to a large rise in several metrics.";
+    private static final String MANY_SITES_NOTE = "Many sites have had the same rise.";
     private static final String GROSS_HARM_NOTE = "The rate has jumped at several sites.";
 
     public static Finding ofRule(Evidence.Rule rule, int scope, int metric, String note) {
@@ -73,6 +74,15 @@ public record Finding(
     /** Returns the anomaly whose probe confirms a finding of gross harm. */
     public static Finding ofGrossHarm(int scope, int metric, double ratio) {
         return new Finding(Evidence.Rule.RULE_DETECTOR, scope, metric, ratio, 1, null, GROSS_HARM_NOTE);
+    }
+
+    /** Returns the anomaly of the fleet, which has {@code fleetScope}, that replaces this one and those of many other sites. */
+    public Finding widenToFleet(int fleetScope) {
+        return new Finding(rule, fleetScope, metric, observedCount, expectedCount, null, MANY_SITES_NOTE);
+    }
+
+    public boolean mergesSites() {
+        return note.equals(MANY_SITES_NOTE);
     }
 
     public Finding withScope(int newScope) {

@@ -49,7 +49,7 @@ class StoppedPeriodTest {
 
         assertThat(period.hasStopped(21)).isTrue();
         assertThat(period.getEventCount()).isEqualTo(2);
-        double ratio = 25 * Math.exp(-4 * RATE * 20);
+        double ratio = 0.08 + 0.92 * 25 * Math.exp(-4 * RATE * 20);
         assertThat(period.computeLogPayoffs(true)[1]).isCloseTo(Math.log(ratio / (0.8 + 0.2 * ratio)), within(1e-9));
     }
 

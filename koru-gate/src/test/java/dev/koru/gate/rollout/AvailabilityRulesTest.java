@@ -95,8 +95,7 @@ class AvailabilityRulesTest {
         fleet.runFor(Duration.ofMinutes(11));
 
         fleet.assertNoRollback();
-        assertThat(SimulatedFleet.listSiteCohortIds(1))
-                .allMatch(id -> fleet.gate.isOnCandidate(id) == (delayMinutes > 1));
+        assertThat(fleet.listCandidateCohortIds()).hasSize(delayMinutes == 1 ? 54 : 60);
     }
 
     @Test

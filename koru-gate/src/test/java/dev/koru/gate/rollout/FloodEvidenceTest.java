@@ -20,17 +20,9 @@ import org.opentest4j.MultipleFailuresError;
 class FloodEvidenceTest {
     /** The debounce drops so much of these rises that the controls' counted events do not show them. */
     @ParameterizedTest
-    @CsvSource({"2, 25, 40", "1, 60, 12", "2, 60, 20"})
+    @CsvSource({"1, 25, 40", "2, 25, 40", "1, 60, 12", "2, 60, 20"})
     void riseOnBothModelsAtOneSiteKeepsTheScaleOfTheChart(long seed, int hourlyTakeoverCount, int factor) {
         assertThat(chartSiteRise(seed, hourlyTakeoverCount, factor)).isCloseTo(factor, withinPercentage(30));
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void riseOnBothModelsAtOneSiteIsNotOverstated() {
-        double meanRatio = chartSiteRise(1, 25, 40);
-
-        assertAll(() -> assertThat(meanRatio).isCloseTo(40, withinPercentage(30)));
     }
 
     /** Multiplies one site's takeovers on both models by {@code factor}, and returns the mean of the controls' line since then. */

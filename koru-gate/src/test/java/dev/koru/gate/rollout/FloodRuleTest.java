@@ -23,7 +23,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FloodRuleTest {
     /** A takeover in every second, at any usual rate. */
@@ -94,10 +93,6 @@ class FloodRuleTest {
                         .flatMap(hourlyCount -> Arrays.stream(Phase.values())
                                 .flatMap(phase -> Arrays.stream(HarmScope.values())
                                         .filter(scope -> siteCount > 1 || scope != HarmScope.SITE)
-                                        .filter(scope -> siteCount > 1
-                                                || hourlyCount < 60
-                                                || phase != Phase.WATCH
-                                                || scope != HarmScope.FLEET)
                                         .map(scope -> Arguments.of(siteCount, hourlyCount, phase, scope)))));
     }
 
@@ -106,12 +101,6 @@ class FloodRuleTest {
     @MethodSource("listSweeps")
     void cutsMoreHarmNoLater(int siteCount, double hourlyCount, Phase phase, HarmScope scope) {
         assertMonotonicDelays(siteCount, hourlyCount, phase, scope, RATIOS);
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void cutsMoreHarmNoLaterAtTheOnlySiteIfTheDebounceSaturates() {
-        assertMonotonicDelays(1, 60, Phase.WATCH, HarmScope.FLEET, RATIOS);
     }
 
     /** A trial takes seconds at this size, so each rate meets each phase once, and the scopes take turns. */
@@ -191,7 +180,7 @@ class FloodRuleTest {
     @ParameterizedTest
     @ValueSource(doubles = {0.1, 60})
     void ignoresOneFloodingRobot(double hourlyCount) {
-        SimulatedFleet fleet = new SimulatedFleet(1, 2);
+        SimulatedFleet fleet = new SimulatedFleet(1, 1);
         fleet.hourlyTakeoverCount = hourlyCount;
         fleet.importHistory(age -> 1);
         fleet.startWatch(createSpec(1));

@@ -130,7 +130,7 @@ class InterruptedConfirmationTest {
         fleet.runFor(Duration.ofSeconds(5));
         fleet.setBehavior(
                 robot -> robot.takeoverFactor = robot.onCandidate || robot.secondsSinceAssignment < 45 ? 12 : 1);
-        assertThat(fleet.runUntil(() -> fleet.listCandidateCohortIds().isEmpty(), Duration.ofSeconds(20)))
+        assertThat(fleet.runUntil(() -> fleet.listCandidateCohortIds().isEmpty(), Duration.ofSeconds(10)))
                 .isTrue();
 
         fleet.runUntil(

@@ -69,6 +69,8 @@ class PreemptedProbeTest {
         small.hourlyTakeoverCount = 2;
         small.importHistory(age -> 1);
         small.startWatch(createSpec());
+
+        // A probe spares cohorts only if they have run the candidate for 15 minutes.
         small.runFor(Duration.ofMinutes(10));
         small.setBehavior(robot -> robot.takeoverFactor = 14);
         assertThat(small.runUntil(
@@ -84,7 +86,8 @@ class PreemptedProbeTest {
         small.runFor(Duration.ofSeconds(20));
 
         assertThat(small.gate.isOnCandidate(untouchedIds.get(0))).isFalse();
-        assertThat(small.awaitRollback(Duration.ofHours(1)).getCohortIdsList()).containsExactly(untouchedIds.get(0));
+        assertThat(small.awaitRollback(Duration.ofMinutes(15)).getCohortIdsList())
+                .containsExactly(untouchedIds.get(0));
     }
 
     /** The debounce passes no event of a flood that began in the warm-up, so no detector sees an overwhelming rise. */

@@ -4,6 +4,7 @@ import static dev.koru.gate.rollout.SimulatedFleet.ROBOTS_PER_COHORT;
 import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.koru.count.FleetCounts;
 import dev.koru.count.proto.CountUpdate;
 import dev.koru.gate.proto.GateSpec;
@@ -172,15 +173,23 @@ class RestartedHoldsTest {
         assertThat(fleet.gate.getSaved().stageIndex()).isZero();
     }
 
-    @Test
-    void probesADeferredSuspicionAfterARestart() {
-        SimulatedFleet fleet = new SimulatedFleet(8, 2);
+    /** The rate rule rolls a larger rise back before any deferral. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void probesADeferredSuspicionAfterARestart(long seed) {
+        SimulatedFleet fleet = new SimulatedFleet(8, seed);
         fleet.importHistory(age -> 1);
         fleet.start(createSpec(0.5)
                 .addStages(0, GateSpec.Stage.newBuilder().setFraction(0.4).setSoakMillis(7_200_000)));
         fleet.runFor(Duration.ofMinutes(20));
         fleet.setBehavior(SimulatedFleet.multiplyTakeovers(3));
-        assertThat(fleet.runUntil(() -> fleet.gate.getSaved().records().containsKey("deferrals"), SOAK))
+        assertThat(fleet.runUntil(
+                        () -> !fleet.gate
+                                .getSaved()
+                                .records()
+                                .getOrDefault("deferrals", ByteString.EMPTY)
+                                .isEmpty(),
+                        SOAK))
                 .isTrue();
         fleet.setBehavior(robot -> {});
         fleet.gate.failOver();

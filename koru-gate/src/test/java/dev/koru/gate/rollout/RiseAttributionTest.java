@@ -38,8 +38,8 @@ class RiseAttributionTest {
         });
 
         assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED))
-                .isNotEmpty()
-                .allSatisfy(notice -> assertThat(notice.getCohortIdsList()).containsExactly(canaryId));
+                .singleElement()
+                .satisfies(notice -> assertThat(notice.getCohortIdsList()).containsExactly(canaryId));
     }
 
     @ParameterizedTest

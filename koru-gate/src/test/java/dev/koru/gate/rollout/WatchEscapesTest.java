@@ -110,7 +110,7 @@ class WatchEscapesTest {
                 })
                 .count();
 
-        assertThat(rollbackCount).isGreaterThanOrEqualTo(15);
+        assertThat(rollbackCount).isEqualTo(20);
     }
 
     @Test

@@ -49,6 +49,13 @@ public record ArmCounts(double observedCount, double expectedCount, boolean conc
                 counts[1] > MAX_REPEAT_FACTOR * usualRepeatShare * counts[0] + REPEAT_MARGIN);
     }
 
+    public ArmCounts add(ArmCounts other) {
+        return new ArmCounts(
+                observedCount + other.observedCount,
+                expectedCount + other.expectedCount,
+                concentrated || other.concentrated);
+    }
+
     /** Returns the log likelihood ratio of a higher level here than in {@code other}, to a common level; 0 if it is not higher. */
     public double computeDifferenceEvidence(ArmCounts other) {
         double level = (observedCount + other.observedCount) / (expectedCount + other.expectedCount);

@@ -223,8 +223,10 @@ public final class RateRule implements Detector {
         WorkLog.Interval interval = context.workLog.getInterval(start.timeMillis());
         return context.getTimeMillis() - start.timeMillis() >= MIN_PROBE_TEST_MILLIS
                 && Arrays.stream(layout.getMembers(start.scope()))
-                                // The probe may be of a narrower scope, or omit frozen cohorts.
-                                .filter(cohort -> !context.assignments.isOnCandidate(cohort))
+                                // The probe may be of a narrower scope, omit frozen cohorts, or withdraw some later.
+                                .filter(cohort -> !context.assignments.isOnCandidate(cohort)
+                                        && context.assignments.getMillisSinceSwitch(cohort)
+                                                >= context.getTimeMillis() - start.timeMillis())
                                 .mapToDouble(cohort -> interval.getModelSeconds(cohort, true)
                                         - MIN_UNSWITCHED_SHARE * interval.getWorkingSeconds(cohort))
                                 .sum()

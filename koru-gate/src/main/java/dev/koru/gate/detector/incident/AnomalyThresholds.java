@@ -4,27 +4,33 @@ import dev.koru.gate.design.Layout;
 import dev.koru.gate.state.RolloutContext;
 import dev.koru.protocol.wire.Scope;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * The log odds from which the {@link PosteriorDetector} reports a scope. Its model of the noise fits no real fleet exactly, so they
  * rise for a kind of scope and a signal whose probes keep clearing, and for cohorts near their switch limit.
  */
 final class AnomalyThresholds {
-    /** A withdrawal is cheap and reversible, so it needs a probability of only about a fifth. */
+    /** The withdrawal of a small scope is cheap and reversible, so it needs a probability of only about a fifth. */
     static final double MIN_LOG_ODDS = -1.5;
 
+    /** A probe starts at most 2 above its threshold, and must not count as clear for that alone. */
+    private static final double MAX_LOG_ODDS = PosteriorDetector.CLEAR_LOG_ODDS - 3;
+
+    /**
+     * The threshold grows with the logarithm of the events that a scope's robots on the candidate usually have in this time. A busy
+     * scope has more runs of events by chance, and its withdrawal switches more robots, whereas each further nat takes it only seconds.
+     */
+    private static final double RATE_SECONDS = 120;
+
     /** The increase in the first stage, whose direct rules decide with fewer events than a withdrawal and its proof. */
-    private static final double FIRST_STAGE_INCREASE = 10;
+    private static final double FIRST_STAGE_INCREASE = 6;
 
-    /** The increase when the probes of about a day have cleared as many robots as the fleet has. */
-    private static final double INCREASE_PER_FLEET = 10;
+    /** The increase when the probes of about two days have cleared as many robots as the fleet has. */
+    private static final double INCREASE_PER_FLEET = 25;
 
-    /** A scope with more robots needs proportionally higher odds, because its withdrawal costs as many more switches. */
-    private static final double LARGE_ROBOT_COUNT = 2000;
+    private static final double MAX_CLEARS_INCREASE = 6;
 
-    private static final double POOLED_WEIGHT = 0.25;
-    private static final double MEMORY_SECONDS = 86_400;
+    private static final double MEMORY_SECONDS = 2 * 86_400;
 
     /** The increase when the cohorts have used all of their switches. It starts at half of them. */
     private static final double INCREASE_AT_SWITCH_LIMIT = 6;
@@ -37,9 +43,6 @@ final class AnomalyThresholds {
     /** By kind of scope * signal count + signal. */
     private final double[] clearedShares;
 
-    /** By scope, the increase for its size. */
-    private final double[] sizeIncreases;
-
     private double decaySeconds;
 
     AnomalyThresholds(RolloutContext context, int signalCount) {
@@ -47,9 +50,6 @@ final class AnomalyThresholds {
         this.signalCount = signalCount;
         layout = context.layout;
         fleetRobotCount = Math.max(1, countRobots(layout.getFleetScope()));
-        sizeIncreases = IntStream.range(0, layout.getScopeCount())
-                .mapToDouble(scope -> Math.log(Math.max(1, countRobots(scope) / LARGE_ROBOT_COUNT)))
-                .toArray();
         clearedShares = new double[Scope.Kind.values().length * signalCount];
     }
 
@@ -58,7 +58,8 @@ final class AnomalyThresholds {
         decaySeconds = previous.decaySeconds;
     }
 
-    double getLogOdds(int scope, int signal) {
+    /** {@code rate} is the events per second that the scope is expected to have on the candidate. */
+    double getLogOdds(int scope, int signal, double rate) {
         decayShares();
         double usedShare = layout.isPooled(scope)
                 ? 0
@@ -69,22 +70,21 @@ final class AnomalyThresholds {
                                         .orElse(0)
                                 / Math.max(1, layout.getSpec().getSwitchLimit());
         return Math.min(
-                PosteriorDetector.CLEAR_LOG_ODDS,
+                MAX_LOG_ODDS,
                 MIN_LOG_ODDS
+                        + Math.log1p(rate * RATE_SECONDS)
                         + (context.stage.getIndex() == 0
                                         && !context.stage.getSchedule().isLast()
                                 ? FIRST_STAGE_INCREASE
                                 : 0)
-                        + sizeIncreases[scope]
-                        + INCREASE_PER_FLEET * clearedShares[getIndex(scope, signal)]
+                        + Math.min(MAX_CLEARS_INCREASE, INCREASE_PER_FLEET * clearedShares[getIndex(scope, signal)])
                         + INCREASE_AT_SWITCH_LIMIT * Math.max(0, 2 * usedShare - 1));
     }
 
     /** Records that a probe of {@code robotCount} robots has ended without a rollback. */
     void addClear(int scope, int signal, int robotCount) {
         decayShares();
-        clearedShares[getIndex(scope, signal)] +=
-                (layout.isPooled(scope) ? POOLED_WEIGHT : 1) * robotCount / fleetRobotCount;
+        clearedShares[getIndex(scope, signal)] += robotCount / fleetRobotCount;
     }
 
     private void decayShares() {

@@ -89,6 +89,15 @@ public final class ExpectedRates {
         IntStream.range(0, rates.length).forEach(signal -> level.setBaselineRate(signal, rates[signal]));
     }
 
+    /** Returns the share of its site's expected events that {@code cohort} has. */
+    double computeSiteShare(int cohort, int signal) {
+        return Math.min(
+                1,
+                baselineRates[cohort * signals.getCount() + signal]
+                        * context.observations.getCohort(cohort).getRobotCount(RobotGauge.WORKING)
+                        / (getSiteLevel(layout.getSite(cohort)).getBaselineRate(signal) + 1e-30));
+    }
+
     /** Returns the best estimate of the rate. */
     public double getRate(int cohort, int signal) {
         SiteLevel site = getSiteLevel(layout.getSite(cohort));

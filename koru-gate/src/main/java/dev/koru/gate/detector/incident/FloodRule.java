@@ -167,7 +167,7 @@ public final class FloodRule implements Detector {
         if (oldModelCount > 0
                 && oldModelCount <= MAX_OBSTRUCTED_ROBOT_COUNT
                 && 3 * oldModelCount >= 2 * context.observations.getWorkingCount(cohort)
-                && isControl(cohort)) {
+                && context.assignments.isControl(cohort)) {
             obstructedCohorts.computeIfAbsent(metric, key -> new BitSet()).set(cohort);
         }
         if (!floods.containsKey(test) && isFlooded(cohort, metric)) {
@@ -202,7 +202,10 @@ public final class FloodRule implements Detector {
 
     private boolean isWatched(int cohort, int metric) {
         return context.assignments.isOnCandidate(cohort)
-                && !context.assignments.isInWashout(cohort)
+                // Only a probe's own test has a reason to excuse more than the declared warm-up.
+                && !(context.assignments.isProbed(cohort)
+                        ? context.assignments.isInWashout(cohort)
+                        : context.assignments.isInDeclaredWarmUp(cohort))
                 && context.findProbe(cohort)
                         .map(probe -> probe.yieldsToLocalFloods() || probe.yieldsToFlood(metric))
                         .orElse(true);
@@ -354,14 +357,7 @@ public final class FloodRule implements Detector {
     }
 
     private IntStream streamControls(int scope) {
-        return Arrays.stream(layout.getMembers(scope)).filter(this::isControl);
-    }
-
-    /** Probed cohorts were selected for their events, and ineligible ones may run the model of another rollout. */
-    private boolean isControl(int cohort) {
-        return context.assignments.isEligible(cohort)
-                && !context.assignments.isOnCandidate(cohort)
-                && !context.assignments.isProbed(cohort);
+        return Arrays.stream(layout.getMembers(scope)).filter(context.assignments::isControl);
     }
 
     private int countFloodingRobots(int cohort, int metric, boolean candidate) {

@@ -28,8 +28,8 @@ public final class PosteriorDetector implements Detector {
     public static final double CLEAR_LOG_ODDS = 12;
 
     // The prior probability that harm begins with the first stage, and with each later one.
-    private static final double FIRST_STAGE_ONSET = 0.4;
-    private static final double LATER_STAGE_ONSET = 0.1;
+    private static final double FIRST_STAGE_ONSET = 0.25;
+    private static final double LATER_STAGE_ONSET = 0.05;
 
     // The prior rate of later onsets is LATE_ONSET_WEIGHT / (the stage's seconds + LATE_ONSET_SECONDS), or at least
     // MIN_ONSET_RATE.
@@ -41,7 +41,7 @@ public final class PosteriorDetector implements Detector {
     private static final double SUM_PRIOR = 0.05;
 
     /** The other scopes of a cohort can multiply the odds of the best by up to this. */
-    private static final double MAX_SUPPORT = 3;
+    private static final double MAX_SUPPORT = 1.5;
 
     /** A cohort or site needs this much more log likelihood than a wider scope, because there are many. */
     private static final double MIN_CONCENTRATION_GAIN = 6;
@@ -50,6 +50,7 @@ public final class PosteriorDetector implements Detector {
 
     private static final long SITE_UPDATE_INTERVAL_MILLIS = 15_000;
     private static final double MAX_IGNORED_CHANGE = 0.03;
+    private static final double MIN_LOG_GAIN = 1e-3;
     private static final long REPORT_INTERVAL_MILLIS = 3000;
     private static final long MAX_STAGE_START_DELAY_MILLIS = 30_000;
 
@@ -59,6 +60,9 @@ public final class PosteriorDetector implements Detector {
     private static final double MAX_FLOOD_DEFERRED_COUNT = 18;
 
     private static final double MAX_POOLED_DEFERRED_COUNT = 50;
+    /** In a small fleet, the gross harm rule counts five events of each site, and has then decided or missed the rise. */
+    private static final double MAX_DEFERRED_COUNT_PER_SITE = 7;
+
     private static final double MIN_STEEP_RATIO = 5.5;
     private static final double MAX_CLOSE_DEFERRAL_SECONDS = 4;
     private static final long DEFERRAL_STEP_MILLIS = 250;
@@ -81,7 +85,7 @@ public final class PosteriorDetector implements Detector {
     private final BitSet dueCells = new BitSet();
 
     private final Map<Integer, Long> reportMillisByCell = new HashMap<>();
-    private final BitSet flushedScopes = new BitSet();
+
     private int stageIndex = -1;
     private int offsetVersion;
     private long tickMillis;
@@ -237,7 +241,7 @@ public final class PosteriorDetector implements Detector {
 
     /** Returns the log odds from which {@code cell} is reported. */
     public double getThreshold(int cell) {
-        return thresholds.getLogOdds(getScope(cell), getSignal(cell));
+        return thresholds.getLogOdds(getScope(cell), getSignal(cell), Math.max(0, table.getRate(cell)));
     }
 
     /** Returns whether the same events can raise the odds of both cells. */
@@ -260,13 +264,29 @@ public final class PosteriorDetector implements Detector {
     /** Sets the log odds of the cell of a new probe, and makes no overlapping cell likelier. */
     public void adoptOdds(int cell, double logOdds) {
         limitOdds(cell, logOdds);
-        streamCells(streamOverlaps(getScope(cell)), getSignal(cell))
-                .filter(other -> table.getOdds(other) > Math.exp(logOdds))
-                .forEach(other -> table.scaleOdds(other, Math.exp(logOdds) / table.getOdds(other)));
+        capOverlappingOdds(cell, logOdds);
         // Another detector or replica has the evidence.
         if (getLogOdds(cell) < logOdds - 1) {
             table.setOdds(cell, Math.exp(logOdds));
         }
+    }
+
+    /** Lowers the log odds of each cell that overlaps {@code cell} to at most {@code maxLogOdds}. */
+    public void capOverlappingOdds(int cell, double maxLogOdds) {
+        double maxOdds = Math.exp(maxLogOdds);
+        streamCells(streamOverlaps(getScope(cell)), getSignal(cell))
+                .filter(other -> table.getOdds(other) > maxOdds)
+                .forEach(other -> table.scaleOdds(other, maxOdds / table.getOdds(other)));
+    }
+
+    /** Reports the anomaly of {@code cell} again at once, because the step that started its probe was refused. */
+    public void repeatReport(int cell) {
+        reportMillisByCell.clear();
+        int signal = signals.findSignal(findLeadingMetric(cell));
+        Arrays.stream(layout.getMembers(getScope(cell)))
+                .filter(context.assignments::isOnCandidate)
+                .findFirst()
+                .ifPresent(cohort -> dueCells.set(getCell(cohort, signal)));
     }
 
     /** Records that a probe of {@code robotCount} robots has ended without a rollback. */
@@ -334,7 +354,12 @@ public final class PosteriorDetector implements Detector {
                 && ((steep && count < MAX_POOLED_DEFERRED_COUNT)
                         || (grossHarm.isClose(getScope(cell), metric)
                                 && (seconds < MAX_CLOSE_DEFERRAL_SECONDS
-                                        || (steep && count < 3 * MAX_POOLED_DEFERRED_COUNT))));
+                                        || (steep
+                                                && count
+                                                        < Math.min(
+                                                                3 * MAX_POOLED_DEFERRED_COUNT,
+                                                                MAX_DEFERRED_COUNT_PER_SITE
+                                                                        * layout.getSiteCount())))));
     }
 
     /**
@@ -500,31 +525,24 @@ public final class PosteriorDetector implements Detector {
         }
     }
 
-    /** Moves the evidence about a shock at {@code site} to the scopes that have an exposed cohort there. */
+    /**
+     * Moves the evidence about a shock at {@code site} to the scopes that have an exposed cohort there. Each gets the part that its
+     * own events supply: the others would show the shock under either hypothesis.
+     */
     private void flushSite(int site) {
         SiteLevel level = rates.getSiteLevel(site);
         level.advanceFilters(context.getTimeSeconds());
-        int[] scopes = new int[layout.getMembers(site).length * layout.getScopes(layout.getMembers(site)[0]).length];
-        int scopeCount = 0;
-        for (int cohort : layout.getMembers(site)) {
-            for (int position = 0;
-                    exposedCohorts.get(cohort) && position < layout.getScopes(cohort).length;
-                    position++) {
-                int scope = layout.getScopes(cohort)[position];
-                if (!flushedScopes.get(scope)) {
-                    flushedScopes.set(scope);
-                    scopes[scopeCount++] = scope;
-                }
-            }
-        }
         for (int signal = 0; signal < signalCount; signal++) {
             double logGain = level.takeLogGain(signal);
-            for (int index = 0; index < scopeCount; index++) {
-                table.addLogGain(getCell(scopes[index], signal), logGain);
+            if (Math.abs(logGain) < MIN_LOG_GAIN) {
+                continue;
             }
-        }
-        for (int index = 0; index < scopeCount; index++) {
-            flushedScopes.clear(scopes[index]);
+            for (int cohort : layout.getMembers(site)) {
+                double share = exposedCohorts.get(cohort) ? rates.computeSiteShare(cohort, signal) : 0;
+                for (int position = 0; share > 0 && position < layout.getScopes(cohort).length; position++) {
+                    table.addLogGain(getCell(layout.getScopes(cohort)[position], signal), share * logGain);
+                }
+            }
         }
     }
 }

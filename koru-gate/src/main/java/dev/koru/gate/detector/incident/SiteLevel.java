@@ -16,6 +16,11 @@ final class SiteLevel {
     /** A longer rise is no shock, and none is assumed for SUSPENSION_SECONDS after it. */
     private static final double MAX_SHOCK_SECONDS = 1000;
 
+    /** Nor is a rise whose other metrics have this log likelihood ratio against REFUTED_RATIO. Harm in a site's most frequent metric outweighs them in the filter. */
+    private static final double REFUTING_LOG_RATIO = 6;
+
+    private static final double REFUTED_RATIO = 3;
+
     private static final double SUSPENSION_SECONDS = 1800;
 
     private static final double SHIFT_MEMORY_SECONDS = 1800;
@@ -41,6 +46,9 @@ final class SiteLevel {
     private final double[] metricExpectedCounts;
     private final double[] logGains;
 
+    /** The log likelihood ratio that the metric has risen, since the current shock began. */
+    private final double[] shockScores;
+
     private double filterSeconds;
     private double shiftSeconds;
     private double shockSeconds;
@@ -56,6 +64,7 @@ final class SiteLevel {
         metricCounts = new double[baselineRates.length];
         metricExpectedCounts = new double[baselineRates.length];
         logGains = new double[baselineRates.length];
+        shockScores = new double[sum];
         Arrays.fill(shiftLevels, 1);
         filterSeconds = nowSeconds;
         shiftSeconds = nowSeconds;
@@ -70,6 +79,10 @@ final class SiteLevel {
         return 1 + SHOCK_EXCESS * shockProbabilities[signal];
     }
 
+    double getBaselineRate(int signal) {
+        return baselineRates[signal];
+    }
+
     /** Sets the events per second that the baselines predict for the site's working robots. */
     void setBaselineRate(int signal, double rate) {
         baselineRates[signal] = rate;
@@ -78,6 +91,7 @@ final class SiteLevel {
     void addEvent(int eventSignal, double nowSeconds) {
         advanceFilters(nowSeconds);
         double nullLevel = getShockLevel(sum);
+        shockScores[eventSignal] += Math.log(REFUTED_RATIO);
         metricCounts[eventSignal] += 1 - shockProbabilities[sum];
         for (int signal = 0; signal <= sum; signal++) {
             double level = getShockLevel(signal);
@@ -117,7 +131,12 @@ final class SiteLevel {
         double seconds = Math.min(SHIFT_MEMORY_SECONDS, nowSeconds - shiftSeconds);
         shiftSeconds = nowSeconds;
         shockSeconds = Math.max(0, shockSeconds + (shockProbabilities[sum] > 0.5 ? seconds : -seconds));
-        if (shockSeconds > MAX_SHOCK_SECONDS) {
+        Arrays.setAll(
+                shockScores,
+                signal -> shockProbabilities[sum] > 0.5
+                        ? shockScores[signal] - (REFUTED_RATIO - 1) * baselineRates[signal] * seconds
+                        : 0);
+        if (shockSeconds > MAX_SHOCK_SECONDS || isShockRefuted()) {
             shockSeconds = 0;
             suspensionEndSeconds = nowSeconds + SUSPENSION_SECONDS;
         }
@@ -136,6 +155,13 @@ final class SiteLevel {
             shiftLevels[signal] =
                     level < 1 ? Math.max(level, computeMinLevel(signal)) : Math.min(MAX_SHIFT_LEVEL, level);
         }
+    }
+
+    private boolean isShockRefuted() {
+        return shockSeconds > 0
+                && Arrays.stream(shockScores).sum()
+                                - Arrays.stream(shockScores).max().orElse(0)
+                        < -REFUTING_LOG_RATIO;
     }
 
     private double computeMinLevel(int signal) {
