@@ -37,6 +37,9 @@ public final class SimulatedRobot {
 
     private static final SignatureVerifier VERIFIER = new SignatureVerifier(FakeCluster.AUTHORITY.getTrustRoots());
 
+    /** Takes effect at the next start. */
+    public SignatureVerifier verifier = VERIFIER;
+
     /** Replaces the fixed list of gateways. */
     public interface GatewaySourceFactory {
         GatewaySource createSource(EventLoop eventLoop, DiskStorage storage) throws IOException;
@@ -113,7 +116,7 @@ public final class SimulatedRobot {
                             component -> component.equals(Components.MAIN)
                                     ? controlFactory.apply(eventLoop)
                                     : createComponentControl(component),
-                            VERIFIER),
+                            verifier),
                     gatewaySourceFactory == null
                             ? config::gateways
                             : gatewaySourceFactory.createSource(eventLoop, storage));

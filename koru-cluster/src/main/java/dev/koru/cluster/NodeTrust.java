@@ -6,6 +6,7 @@ import dev.koru.protocol.wire.ControllerResponse;
 import dev.koru.protocol.wire.NodeKeys;
 import dev.koru.protocol.wire.NodeTrustState;
 import dev.koru.protocol.wire.TrustChain;
+import dev.koru.runtime.Disk;
 import dev.koru.runtime.Environment;
 import dev.koru.security.Credentials;
 import dev.koru.security.NodeKeyring;
@@ -26,6 +27,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeTrust {
     private static final Logger LOG = LoggerFactory.getLogger(NodeTrust.class);
+
+    /** A directory is private to its owner, even on a volume that is not. */
+    private static final String DIRECTORY_NAME = "trust";
 
     private record State(NodeKeyring keyring, Credentials credentials, NodeTrustState description) {
         State(NodeKeyring keyring) {
@@ -53,7 +57,10 @@ public final class NodeTrust {
 
     /** Adds what the node's disk has to {@code keyring}. It blocks. */
     public static NodeTrust open(Environment environment, NodeKeyring keyring) throws IOException {
-        Optional<byte[]> stored = environment.getDisk().readFile(NodeKeyring.FILE_NAME);
+        Disk disk = environment.getDisk();
+        Optional<byte[]> stored = disk.exists(DIRECTORY_NAME)
+                ? disk.openDirectory(DIRECTORY_NAME).readFile(NodeKeyring.FILE_NAME)
+                : Optional.empty();
         try {
             return new NodeTrust(
                     environment, stored.isEmpty() ? keyring : keyring.addStoredKeys(NodeKeys.parseFrom(stored.get())));
@@ -125,6 +132,7 @@ public final class NodeTrust {
         try {
             environment
                     .getDisk()
+                    .openDirectory(DIRECTORY_NAME)
                     .replaceFile(NodeKeyring.FILE_NAME, keyring.encodeKeys().toByteArray());
             return true;
         } catch (IOException e) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.PrivateKey;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -70,6 +71,35 @@ class RootKeyFilesTest {
         assertThat(Credentials.loadOperator(files.clusterDirectory()).getCompatibleIdentity())
                 .isEqualTo(next);
         assertThat(files.clusterDirectory().resolve("operator")).isDirectoryNotContaining("glob:**-{previous,next}.*");
+    }
+
+    @Test
+    void nodeThatIsAddedDuringARotationServesRobotsOfBothRoots() throws IOException {
+        RootKeyFiles files = createDirectory("cluster");
+        ClusterAuthority rotated = first.rotateRoots(Map.of(RootRole.NODE, files.prepareNextKey(RootRole.NODE)));
+        files.adoptChain(rotated.chain());
+
+        CertificateIssuer.load(files.clusterDirectory())
+                .saveNodeCredentials(directory.resolve("node"), "node", List.of("host"), true);
+
+        Credentials node = NodeKeyring.load(directory.resolve("node"), true).selectCredentials();
+        assertThat(Certificates.isSignedBy(
+                        node.identity().certificate(), rotated.getTrustRoots().node()))
+                .isTrue();
+        assertThat(Certificates.isSignedBy(
+                        node.getCompatibleIdentity().certificate(),
+                        first.getTrustRoots().node()))
+                .isTrue();
+    }
+
+    @Test
+    void reissueReplacesANodeKeyThatAReplacedRootHasCertified() throws IOException {
+        first.getIssuer().saveNodeCredentials(directory, "node", List.of("host"), false);
+        PrivateKey leaked = Credentials.load(directory).identity().privateKey();
+
+        first.rotateRoots(RootRole.NODE).getIssuer().saveNodeCredentials(directory, "node", List.of("host"), false);
+
+        assertThat(Credentials.load(directory).identity().privateKey()).isNotEqualTo(leaked);
     }
 
     @Test

@@ -11,6 +11,7 @@ import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.EventLoop;
 import dev.koru.transfer.ModelDownloader;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ final class ModelStager implements ModelDownloader.Listener {
 
     private static final long SILENT_STALL_TIMEOUT_MILLIS = 60_000;
     private static final long MAX_LINK_SAMPLE_AGE_MILLIS = 5000;
+    private static final Duration SIGNATURE_CHECK_PERIOD = Duration.ofSeconds(5);
 
     private final EventLoop eventLoop;
     private final ComponentPorts ports;
@@ -35,7 +37,7 @@ final class ModelStager implements ModelDownloader.Listener {
     private String hardwareRevision = "";
     private Cancellable download = () -> {};
     private boolean staged;
-    private boolean lacksSignature;
+
     private String rejection = "";
     private String lastFailure = "";
     private long progressMillis;
@@ -54,9 +56,8 @@ final class ModelStager implements ModelDownloader.Listener {
 
     /** Replaces the model to stage. The default instance stages nothing. */
     void stageModel(ModelManifest nextManifest, String nextHardwareRevision) {
-        // The robot may have followed a rotation since the rejection.
+
         if (nextManifest.equals(manifest)
-                && !(lacksSignature && ports.verifier().isAuthentic(manifest))
                 && (manifest.getFilesCount() == 0 || nextHardwareRevision.equals(hardwareRevision))) {
             return;
         }
@@ -70,10 +71,8 @@ final class ModelStager implements ModelDownloader.Listener {
             meter = new DownloadMeter(ModelDigests.toModelId(manifest.getDigest()));
         }
         List<ReleaseFile> files = Releases.selectFiles(manifest, hardwareRevision);
-        if (!ModelDigests.isValid(manifest.getDigest())
-                || !Releases.hasValidListing(manifest)
-                || !ports.verifier().isAuthentic(manifest)) {
-            lacksSignature = ModelDigests.isValid(manifest.getDigest()) && Releases.hasValidListing(manifest);
+        if (!isAuthentic()) {
+            download = eventLoop.scheduleRepeating(SIGNATURE_CHECK_PERIOD, this::recheckSignature);
             rejection = "it lacks a valid signature of the operator";
             LOG.warn("Model {} does not have a valid signature of the operator", manifest.getDigest());
         } else if (files.isEmpty() && manifest.getFilesCount() > 0) {
@@ -90,6 +89,20 @@ final class ModelStager implements ModelDownloader.Listener {
         return Stream.concat(Stream.of(state.getState().getKnownGood()), ModelSlots.streamSpareSlots(state.getState()))
                 .map(ModelSlot::getDigest)
                 .toList();
+    }
+
+    private boolean isAuthentic() {
+        return ModelDigests.isValid(manifest.getDigest())
+                && Releases.hasValidListing(manifest)
+                && ports.verifier().isAuthentic(manifest);
+    }
+
+    /** The robot may have followed a key rotation since it rejected the model. */
+    private void recheckSignature() {
+        if (isAuthentic()) {
+            cancelStaging();
+            onChange.run();
+        }
     }
 
     /** Sets whether the model is only a prefetch, which yields to the downloads that robots wait for. */
@@ -119,7 +132,7 @@ final class ModelStager implements ModelDownloader.Listener {
         manifest = ModelManifest.getDefaultInstance();
         staged = false;
         rejection = "";
-        lacksSignature = false;
+
         meter = new DownloadMeter(0);
         onQueued();
     }

@@ -13,9 +13,14 @@ import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.RobotStatus;
+import dev.koru.security.ClusterAuthority;
 import dev.koru.security.OrderSignatures;
+import dev.koru.security.RootRole;
+import dev.koru.security.Signatures;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +55,42 @@ class RevertOrderTest extends SingleRobotFixture {
         robot.assertCondition(RobotStatus.Condition.CONDITION_SUSPENDED);
         assertThat(robot.getGateway().carriedOrders).contains(ORDER);
         assertThat(cluster.listSummaries()).noneMatch(summary -> summary.getCrashed() || summary.getSelfReverted());
+    }
+
+    @Test
+    void keepsObeyingAnOrderAfterItsSignerIsRetired() {
+        activateCandidate();
+        sendOrder(ORDER, cluster.directive);
+        List<String> digests = Stream.of(MODEL_A, MODEL_B)
+                .map(Signatures::computeEndorsedDigest)
+                .toList();
+        robot.verifier = new SignatureVerifier(FakeCluster.AUTHORITY
+                .rotateRoots(RootRole.values())
+                .retireRoots(EnumSet.allOf(RootRole.class), digests, List.of())
+                .getTrustRoots());
+
+        robot.cyclePower();
+        cluster.runSeconds(60);
+
+        robot.assertSwitches(MODEL_A, MODEL_B, MODEL_A, MODEL_A);
+        robot.assertCondition(RobotStatus.Condition.CONDITION_SUSPENDED);
+    }
+
+    @Test
+    void acceptsARejectedModelOnceItTrustsTheSigner() {
+        ClusterAuthority rotated = FakeCluster.AUTHORITY.rotateRoots(RootRole.OPERATOR);
+        robot.verifier = new SignatureVerifier(FakeCluster.AUTHORITY.getTrustRoots());
+        robot.cyclePower();
+        cluster.publishState(createStableState(MODEL_B.toBuilder()
+                .setSignature(Signatures.signModel(MODEL_B.getDigest(), rotated.operator()))
+                .build()));
+        cluster.runSeconds(20);
+        robot.assertCondition(RobotStatus.Condition.CONDITION_MODEL_REJECTED);
+
+        robot.verifier.setTrustRoots(rotated.getTrustRoots());
+        cluster.runSeconds(20);
+
+        robot.assertSwitches(MODEL_A, MODEL_A, MODEL_B);
     }
 
     @Test

@@ -88,7 +88,10 @@ public final class TrustCommand {
                     result.changedRoles().isEmpty()
                             ? "No replaced key is left to retire."
                             : "Retired the previous keys of " + String.join(", ", result.changedRoles()) + ".",
-                    "Take a backup, and copy the cluster directory again. Give API clients its operator/node-ca.crt.\n"
+                    (result.pendingNodes().isEmpty()
+                                    ? ""
+                                    : "A node that has no key under the new node-ca needs the credentials from 'koru cluster reissue-certificates', and a restart.\n")
+                            + "Take a backup, and copy the cluster directory again. Give API clients its operator/node-ca.crt.\n"
                             + "'koru trust status' lists the emergency keys to create again.");
         }
     }
@@ -117,7 +120,7 @@ public final class TrustCommand {
             TrustStatus.RobotKeyStatus robots = status.robots();
             boolean canRetire =
                     status.obstacles().isEmpty() && status.roots().stream().anyMatch(root -> root.previous() != null);
-            return "Trust version %d%n%n%s%n%s%nRobots: %d current, %d following, %d offline that follow on their return, %d never connected, %d unable to follow"
+            return "Trust version %d%n%n%s%n%s%nRobots: %d current, %d following, %d offline that follow on their return, %d never connected, %d unable to follow%n"
                             .formatted(
                                     status.version(),
                                     roots.format(status.roots()),
@@ -132,7 +135,7 @@ public final class TrustCommand {
                             "Emergency keys of a replaced operator key; create them again",
                             status.outdatedEmergencyKeys())
                     + TextFormats.formatSection("'koru trust retire' would refuse", status.obstacles())
-                    + (canRetire ? "\n\nThe previous keys can be retired: koru trust retire" : "");
+                    + (canRetire ? "\nThe previous keys can be retired: koru trust retire" : "");
         }
     }
 }

@@ -19,6 +19,7 @@ import dev.koru.protocol.wire.NodeHeartbeat;
 import dev.koru.protocol.wire.PartitionStatus;
 import dev.koru.protocol.wire.ReplicaStatus;
 import dev.koru.protocol.wire.Topology;
+import dev.koru.security.RootRole;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -61,6 +62,11 @@ record ClusterDescriber(
         }
         warnings.addAll(Regions.listWarnings(topology));
         addArchiveWarnings(warnings);
+        Stream.of(RootRole.values())
+                .filter(role ->
+                        context.trustRoots().chain().findPreviousRoot(role).isPresent())
+                .forEach(role -> warnings.add("The previous " + role.getName()
+                        + " key is still trusted. Complete its rotation with 'koru trust retire'."));
         addBaselineWarning(warnings);
         addUnlistedRobotWarning(warnings);
         missingCopies

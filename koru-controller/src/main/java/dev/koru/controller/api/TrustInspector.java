@@ -57,7 +57,7 @@ record TrustInspector(NodeCaller nodes, PartitionCaller partitions, Executor wor
             }
             if (!roles.isEmpty() && robots.unableCount() > 0) {
                 obstacles.add(
-                        "%d robots cannot follow, such as %s; upgrade their agents, or enroll those whose key the cluster lacks"
+                        "some robots cannot follow (%d, such as %s); upgrade their agents, or enroll those whose key the cluster lacks"
                                 .formatted(
                                         robots.unableCount(),
                                         String.join(
@@ -67,8 +67,8 @@ record TrustInspector(NodeCaller nodes, PartitionCaller partitions, Executor wor
                                                         .toList())));
             }
             if (!roles.isEmpty() && robots.followingCount() > 0) {
-                obstacles.add(robots.followingCount()
-                        + " connected robots have not fetched the new roots yet; they need a route to the API");
+                obstacles.add("some connected robots have not fetched the new roots yet (" + robots.followingCount()
+                        + "); wait, and check their route to the API");
             }
             return obstacles;
         }

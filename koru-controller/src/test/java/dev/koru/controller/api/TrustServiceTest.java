@@ -61,11 +61,13 @@ class TrustServiceTest {
 
         assertThat(cluster.call(api -> api.trust().getStatus()).robots())
                 .isEqualTo(new TrustStatus.RobotKeyStatus(1, 1, 1, 396, 1, List.of("robot-3")));
-        assertFails(ErrorCode.CONFLICT, "1 robots cannot follow, such as robot-3", () -> saveChain(retired, false));
+        assertFails(ErrorCode.CONFLICT, "cannot follow (1, such as robot-3)", () -> saveChain(retired, false));
         setRobotStatuses(createRow(1, 1, true));
-        assertFails(ErrorCode.CONFLICT, "1 connected robots have not fetched", () -> saveChain(retired, false));
+        assertFails(ErrorCode.CONFLICT, "have not fetched the new roots yet (1)", () -> saveChain(retired, false));
         setRobotStatuses(createRow(1, 2, true), createRow(2, 1, false));
+        assertThat(listWarnings()).anyMatch(warning -> warning.contains("previous operator key is still trusted"));
         assertThat(saveChain(retired, false).version()).isEqualTo(3);
+        assertThat(listWarnings()).noneMatch(warning -> warning.contains("still trusted"));
     }
 
     @Test
@@ -176,6 +178,10 @@ class TrustServiceTest {
         EmergencyKeyRequest request = new EmergencyKeyRequest(
                 "alice", Certificates.computeFingerprint(issuer.operator().certificate()));
         return cluster.mutate((api, context) -> api.trust().createEmergencyKey(context, request));
+    }
+
+    private List<String> listWarnings() {
+        return cluster.call(api -> api.cluster().getStatus()).warnings();
     }
 
     private Enrollment renewCertificate(String certificatePem) {
