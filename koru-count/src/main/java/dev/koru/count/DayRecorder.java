@@ -33,6 +33,9 @@ final class DayRecorder {
     /** Twice the default watch. An older history would predict less than that of another model. */
     private static final int MAX_REPLACED_AGE_DAYS = 14;
 
+    /** The reports of a candidate that has been withdrawn count in the tests for this long. */
+    private static final long RESUME_DELAY_MILLIS = EventCounter.MAX_CURRENT_AGE_MILLIS;
+
     private final CohortCounts counts;
     private long modelId = CountedCohort.ANY_MODEL;
     private double[] openDay = new double[0];
@@ -44,6 +47,9 @@ final class DayRecorder {
     private ByteString closedDays = ByteString.EMPTY;
 
     private @Nullable ReplacedHistory replaced;
+
+    /** Positive while nothing is recorded. */
+    private long resumeMillis;
 
     DayRecorder(CohortCounts counts) {
         this.counts = counts;
@@ -73,6 +79,23 @@ final class DayRecorder {
         }
         modelId = newModelId;
         recordedTotals = readTotals();
+    }
+
+    /** The counts are by the model of one component, so they cannot omit the robots on another component's candidate. */
+    void setPaused(boolean paused, long nowMillis) {
+        if (paused) {
+            openDay = computeOpenDay();
+            resumeMillis = Long.MAX_VALUE;
+        } else if (resumeMillis == Long.MAX_VALUE) {
+            resumeMillis = nowMillis + RESUME_DELAY_MILLIS;
+        }
+    }
+
+    void resumeIfDue(long nowMillis) {
+        if (resumeMillis > 0 && nowMillis >= resumeMillis) {
+            resumeMillis = 0;
+            recordedTotals = readTotals();
+        }
     }
 
     /** The result lists all days up to now, newest first, on any thread. */
@@ -117,7 +140,7 @@ final class DayRecorder {
     }
 
     void saveState(CounterSnapshot.Cohort.Builder state) {
-        state.setKnownGoodModelId(modelId).setClosedDays(closedDays);
+        state.setKnownGoodModelId(modelId).setClosedDays(closedDays).setHistoryResumeMillis(resumeMillis);
         Arrays.stream(openDay).forEach(state::addOpenDay);
         Arrays.stream(recordedTotals).forEach(state::addRecordedTotals);
         if (replaced != null) {
@@ -128,6 +151,7 @@ final class DayRecorder {
     void restoreState(CounterSnapshot.Cohort state) {
         modelId = state.getKnownGoodModelId();
         closedDays = state.getClosedDays();
+        resumeMillis = state.getHistoryResumeMillis();
         openDay = toArray(state.getOpenDayList());
         recordedTotals = toArray(state.getRecordedTotalsList());
         replaced = state.hasReplacedHistory() ? state.getReplacedHistory() : null;
@@ -186,7 +210,9 @@ final class DayRecorder {
         double[] totals = readTotals();
         double[] recorded = Arrays.copyOf(recordedTotals, totals.length);
         double[] day = Arrays.copyOf(openDay, totals.length);
-        Arrays.setAll(day, index -> day[index] + Math.max(0, totals[index] - recorded[index]));
+        if (resumeMillis == 0) {
+            Arrays.setAll(day, index -> day[index] + Math.max(0, totals[index] - recorded[index]));
+        }
         return day;
     }
 

@@ -112,6 +112,7 @@ public final class EventCounter {
         }
         if (nowMillis / 10_000 > previousMillis / 10_000) {
             crashedRobots.removeIf(robot -> robot.expireCrashes(nowMillis));
+            cohorts.values().forEach(cohort -> cohort.history.resumeIfDue(nowMillis));
         }
     }
 
@@ -301,6 +302,11 @@ public final class EventCounter {
         return () -> new FleetHistory(captures.entrySet().stream()
                 .collect(Collectors.toMap(
                         Map.Entry::getKey, entry -> entry.getValue().get())));
+    }
+
+    /** Replaces the cohorts that record no history. One that leaves them resumes a minute later. */
+    public void pauseHistories(Set<Integer> cohortIds) {
+        cohorts.forEach((id, cohort) -> cohort.history.setPaused(cohortIds.contains(id), counts.getTimeMillis()));
     }
 
     /** Replaces the whole history of each cohort that {@code history} has. */

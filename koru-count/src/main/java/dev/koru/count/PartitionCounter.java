@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -332,6 +333,11 @@ public final class PartitionCounter {
     /** See {@link EventCounter#captureHistory}. */
     public Supplier<FleetHistory> captureHistory() {
         return events.captureHistory();
+    }
+
+    /** See {@link EventCounter#pauseHistories}. */
+    public void pauseHistories(Set<Integer> cohortIds) {
+        events.pauseHistories(cohortIds);
     }
 
     /** See {@link EventCounter#importHistory}. */

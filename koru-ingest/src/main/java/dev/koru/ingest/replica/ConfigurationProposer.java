@@ -192,6 +192,11 @@ final class ConfigurationProposer {
         for (PartitionInventory.Cohort cohort : inventory.getCohortsList()) {
             configuration.addKnownGoodModelIds(ModelDigests.toModelId(
                     view.getDesiredState(cohort.getId()).getKnownGood().getDigest()));
+            if (view.assignments().getComponentAssignmentsMap().values().stream()
+                    .anyMatch(own -> own.getStates(own.getCohortStateIndexes(cohort.getId()))
+                            .hasCandidate())) {
+                configuration.addComponentCanaryCohortIds(cohort.getId());
+            }
         }
         view.rollouts()
                 .getRolloutsList()

@@ -37,6 +37,9 @@ final class CounterConfigurer {
                     previous.getMetricsList());
         }
         counter.configure(listCohorts(next, recordsHistory), next.getMetricsList());
+        if (recordsHistory) {
+            counter.pauseHistories(Set.copyOf(next.getComponentCanaryCohortIdsList()));
+        }
         counter.setCriticalMetrics(next.getCriticalMetricsList());
     }
 

@@ -135,6 +135,41 @@ class ComponentCountersTest {
     }
 
     @Test
+    void historyOmitsTheEventsOfAnotherComponentsCandidate() throws IOException {
+        sendTakeover(1, OLD_ID);
+        partition.componentCanaryIds = List.of(0);
+        partition.configure(1, "pick");
+        sendTakeover(2, NEW_ID);
+        partition.componentCanaryIds = List.of();
+        partition.configure(1, "pick");
+        partition.restartFromSnapshot();
+        sendTakeover(3, NEW_ID);
+        assertThat(countHistoryTakeovers()).isEqualTo(1);
+
+        sendTakeover(4, OLD_ID);
+        assertThat(countHistoryTakeovers()).isEqualTo(2);
+    }
+
+    /** The events are 45 s apart, so that the debounce drops none. */
+    private void sendTakeover(long sequence, long modelId) {
+        partition.clockMillis += 45_000;
+        SummaryRow.Builder frame = TestFleet.createSummaryFrame(0, sequence, 1);
+        frame.getSummariesBuilder(0).setAttribution(createAttribution(modelId));
+        partition.applySummaries(1, frame);
+    }
+
+    private long countHistoryTakeovers() {
+        return partition
+                .stateMachine
+                .getQueries()
+                .captureHistory()
+                .get()
+                .getDays(0)
+                .get(0)
+                .getEventCounts(TAKEOVER);
+    }
+
+    @Test
     void switchOfOneComponentMakesAReportAmbiguousOnlyForThatOne() {
         Attribution.Builder attribution = createAttribution(NEW_ID);
         attribution.getComponentModelsBuilder(0).getAttributionBuilder().setAmbiguous(true);

@@ -40,6 +40,7 @@ final class TestPartition implements SegmentSink {
     long wallClockErrorMillis;
     long term = 1;
     int featureLevel = FeatureLevels.MAX_SUPPORTED;
+    List<Integer> componentCanaryIds = List.of();
     List<UnwrittenSegment> unwrittenSegments = List.of();
 
     /** For the next configuration. */
@@ -82,6 +83,7 @@ final class TestPartition implements SegmentSink {
                 .setStamp(Stamp.newBuilder().setGeneration(generation))
                 .setRetentionDays(30)
                 .addAllComponents(components)
+                .addAllComponentCanaryCohortIds(componentCanaryIds)
                 .addMetrics(TestFleet.COLLISION)
                 .addMetrics(TestFleet.CYCLE_TIME);
         PartitionInventory.Builder inventory = configuration
