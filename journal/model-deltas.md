@@ -51,3 +51,6 @@ means, encoding from 180 to 205 MB/s.
 `benchmarks/model-deltas/run` applies the 2% update at 104 MB/s of the file, or 270 Mbit/s of the delta, in two runs on a loaded machine, before and after that change. The goal of
 500 Mbit/s needs 190 MB/s. Decoding alone runs at 300 MB/s of CPU time, and storing incompressible data, with its hash and fsyncs, at 300 MB/s of wall time. They share one thread, so
 together they allow 150 MB/s. The rest was not measured; reading the base and the JIT's warm-up are the candidates. Decoding on a second thread while the first waits for the disk was not tried.
+
+A later profile of 800 MB on a loaded machine, at 120 MB/s, has 33% of the CPU time in the decoding loop, 22% in collections and the zeroing of arrays, 16% in the kernel and 10% in the hash and checksum.
+Each block allocates five arrays in a young generation of 4 MiB, which caused 970 collections. A loop for bf16 alone gained about a tenth, in two pairs of runs. Reusing the arrays is the next step.
