@@ -21,6 +21,7 @@ final class DownloadWindow {
 
     private static final long IDLE_QUEUE_MILLIS = 25;
 
+    private final DelayFilter delayFilter = new DelayFilter();
     private int limitBytes = 2 * MIN_CHUNK_BYTES;
     private int requestedBytes;
     private long minLatencyMillis = Long.MAX_VALUE;
@@ -61,8 +62,9 @@ final class DownloadWindow {
     void recordLatency(int sizeBytes, long chunkLatencyMillis, long linkQueueMillis, boolean background) {
         latencyMillis = Math.max(0, chunkLatencyMillis);
         minLatencyMillis = Math.min(minLatencyMillis, latencyMillis);
-        long queueMillis =
-                Math.max(latencyMillis - minLatencyMillis, linkQueueMillis - (background ? 0 : REPORT_QUEUE_MILLIS));
+        long queueMillis = Math.max(
+                delayFilter.filterSample(latencyMillis - minLatencyMillis),
+                linkQueueMillis - (background ? 0 : REPORT_QUEUE_MILLIS));
         int stepBytes = Math.min(sizeBytes, limitBytes);
         if (queueMillis > (background ? BACKGROUND_TARGET_QUEUE_MILLIS : TARGET_QUEUE_MILLIS)) {
             limitBytes -= stepBytes / 2;

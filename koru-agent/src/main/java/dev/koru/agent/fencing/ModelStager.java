@@ -10,6 +10,7 @@ import dev.koru.protocol.wire.ReleaseFile;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.EventLoop;
+import dev.koru.transfer.DelayFilter;
 import dev.koru.transfer.ModelDownloader;
 import java.time.Duration;
 import java.util.List;
@@ -43,6 +44,7 @@ final class ModelStager implements ModelDownloader.Listener {
     private long progressMillis;
     private boolean background;
     private boolean paused;
+    private final DelayFilter linkDelayFilter = new DelayFilter();
     private long linkQueueMillis;
     private long linkSampleMillis;
     private DownloadMeter meter = new DownloadMeter(0);
@@ -111,7 +113,7 @@ final class ModelStager implements ModelDownloader.Listener {
     }
 
     void setLinkQueueMillis(long queueMillis) {
-        linkQueueMillis = queueMillis;
+        linkQueueMillis = linkDelayFilter.filterSample(queueMillis);
         linkSampleMillis = eventLoop.getTimeMillis();
     }
 
