@@ -87,6 +87,21 @@ to the leader's gate. That omits all CPU time.
 | Direct | 49 to 67 | 82 to 97 | 87 to 100 |
 | Through the partition | 180 to 221 | 252 to 276 | 319 to 398 |
 
+Harm that starts as all servers restart was reverted after 5.9 s in virtual time (80 robots, one seed), which omits all CPU time. One run of `restart-all` with 1,000 robots
+on three busy cores took 28.2 s (seed 4601). The first robot connected about 10 s after the restart and the first elections ended after 17 to 22 s, while the servers used
+2.1 to 2.5 cores. So that run measures the start of three JVMs on too few cores, and provisional counts cannot shorten it.
+
+Named cohorts, components and the activation log together made `BlockCostBenchmark` slower. The table has microseconds per frame in five alternating runs, with all state in the CPU cache and one component.
+Their shares were not measured.
+
+| Delivery | `f0891209` | `d32cff44` |
+|---|---|---|
+| Prompt | 0.53, 0.58, 0.58, 0.58, 0.57 | 0.65, 0.61, 0.70, 0.60, 0.58 |
+| Late | 0.53, 0.57, 0.54, 0.55, 0.49 | 0.64, 0.61, 0.62, 0.59, 0.54 |
+
+`GateCountRun`, which compares every cohort's counts with its robots' own, failed in 2 of 200 new seeds once reports named their cohort (20102 and 20140). With both fixed,
+it passed seeds 30001 to 30300 at `d03bada4`, and 50001 to 50150 at `d32cff44`.
+
 Keeping each robot's unstored counters beside its stored ones, instead of in a hash map, gained nothing measurable in `CounterFloodBenchmark`.
 
 ## What remains

@@ -24,7 +24,7 @@ Attributions say which model a *report* belongs to. The timeline also needs the 
 | A period is dated from the last stored summary | From the robot's previous change; by a server's wall clock | That change can be weeks old, and 100 ppm are then minutes. A gateway with a wrong clock would misdate all its robots |
 | Its periods enter the timeline as reports did | It replaces the timeline's end | A delayed status of an ended boot would then delete newer runs |
 
-The partition no longer reads the blocks of such a robot for its timeline, so a backlog costs no timeline work.
+The partition no longer reads the blocks of such a robot for its timeline. That gained [nothing measurable](direct-counters.md#measurements).
 
 ## What became of the known issues
 

@@ -77,6 +77,19 @@ class PartitionOutageTest extends LargeFleetFixture {
     }
 
     @Test
+    void harmThatStartsAsAllServersRestartIsRevertedWithin15Seconds() {
+        VirtualModel model = startHeldRollout(List.of());
+        List<Runnable> releases =
+                cluster.listNodes().stream().map(VirtualNode::hold).toList();
+        cluster.listNodes().forEach(node -> node.getMachine().kill());
+        simulation.runFor(Duration.ofSeconds(10));
+        releases.forEach(Runnable::run);
+        fleet.markBad(model, 8);
+
+        simulation.runUntil(() -> countRobotsOn(model) == 0, Duration.ofSeconds(15));
+    }
+
+    @Test
     void controllersThatRestartDuringAnOutageSeeACriticalEvent() {
         VirtualModel model = startHeldRollout(List.of(new RolloutSpec.CriticalEvent("safety_stop", 1)));
         restartControllersDuringOutage();
