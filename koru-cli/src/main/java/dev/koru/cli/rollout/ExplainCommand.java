@@ -41,7 +41,7 @@ final class ExplainCommand extends RolloutTargetCommand {
             mean value, or the share beyond the limit. The arms have different cohorts, so each has a BASELINE: what its own past
             predicts. RATIO is (CANARY / BASELINE) over (CONTROL / BASELINE), with a descriptive 99% INTERVAL. If the controls'
             baseline is under 3 events, and after the promotion, it is CANARY / BASELINE alone.
-            The gate rolls back when HARM reaches 100%. A stage with limits passes only when every NO HARM has reached 100%.
+            The gate rolls back when HARM reaches 100%, or for late reports pages and probes. A stage with limits passes only when every NO HARM has reached 100%.
             """;
 
     @Option(names = "--all", description = "Also show the class and cohort tests that have little evidence of harm.")

@@ -19,6 +19,7 @@ import dev.koru.gate.detector.incident.FloodRule;
 import dev.koru.gate.detector.incident.GrossHarmRule;
 import dev.koru.gate.detector.incident.PosteriorDetector;
 import dev.koru.gate.state.Finding;
+import dev.koru.gate.detector.late.LateHarmDetector;
 import dev.koru.gate.state.RolloutContext;
 import dev.koru.gate.state.ScopeMapping;
 import dev.koru.protocol.BuiltInMetrics;
@@ -40,6 +41,7 @@ public final class DetectorSet implements CountListener {
     public final DenseInterimTests denseTests;
     public final InterimTests interimTests;
     public final BaselineLearner learner;
+    public final LateHarmDetector lateHarmDetector;
     public final List<CriticalEvents> criticalEvents;
     private final RolloutContext context;
     private final long candidateModelId;
@@ -74,6 +76,7 @@ public final class DetectorSet implements CountListener {
         denseTests = new DenseInterimTests(context);
         interimTests = new InterimTests(context);
         learner = new BaselineLearner(context);
+        lateHarmDetector = new LateHarmDetector(context);
         criticalEvents = context.layout.getSpec().getCriticalEventsList().stream()
                 .map(spec -> new CriticalEvents(context, spec))
                 .toList();
@@ -176,6 +179,11 @@ public final class DetectorSet implements CountListener {
             posteriorDetector.addBacklog(cohort, workingSeconds);
             cusumDetector.addBacklog(cohort, workingSeconds);
         }
+    }
+
+    @Override
+    public void onLateCounts(int cohort) {
+        lateHarmDetector.markChanged(cohort);
     }
 
     @Override

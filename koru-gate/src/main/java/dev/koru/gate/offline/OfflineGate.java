@@ -75,7 +75,8 @@ public final class OfflineGate {
         if (events == null) {
             checkNoEntry();
             events = new EventCounter(counts);
-            events.configure(countedCohorts);
+            events.setLateCounting(true);
+events.configure(countedCohorts);
             events.importHistory(importedHistory);
             configureCriticalMetrics();
         }
@@ -89,6 +90,7 @@ public final class OfflineGate {
             summaries = new PartitionCounter();
             summaries.setSharedPostingDelay(false);
             summaries.setDeferredSilence(true);
+summaries.setLateCounting(true);
             summaries.advanceWatermark(counts.getTimeMillis());
             summaries.configure(countedCohorts, metrics);
             summaries.importHistory(importedHistory);

@@ -10,6 +10,7 @@ import dev.koru.gate.scheduler.CanaryConfirmation;
 import dev.koru.gate.scheduler.ExperimentScheduler;
 import dev.koru.gate.scheduler.FloodReversal;
 import dev.koru.gate.scheduler.GrossHarmConfirmation;
+import dev.koru.gate.scheduler.LateHarmResponse;
 import dev.koru.gate.stage.Holds;
 import dev.koru.gate.stage.StageRows;
 import dev.koru.gate.stage.StageTests;
@@ -51,6 +52,7 @@ final class DecisionPolicy {
     private final AnomalyFilter anomalyFilter;
     private final GrossHarmConfirmation grossHarm;
     private final CanaryConfirmation canaryHarm;
+    private final LateHarmResponse lateHarm;
     private final Stages stages;
     private final StageTests stageTests;
     private Runnable advanceListener = () -> {};
@@ -69,6 +71,7 @@ final class DecisionPolicy {
         anomalyFilter = new AnomalyFilter(context, detectorSet.posteriorDetector);
         grossHarm = new GrossHarmConfirmation(context, scheduler, evidence);
         canaryHarm = new CanaryConfirmation(context, scheduler, evidence);
+        lateHarm = new LateHarmResponse(context, detectorSet.lateHarmDetector, scheduler);
         stages = new Stages(context, scheduler);
         stageTests = new StageTests(context, scheduler);
     }
@@ -82,6 +85,7 @@ final class DecisionPolicy {
         grossHarm.restore();
         canaryHarm.restore();
         anomalyFilter.restore(changedKeys);
+        lateHarm.restore(changedKeys);
     }
 
     void recordFollowerTick(long nowMillis) {
@@ -100,6 +104,7 @@ final class DecisionPolicy {
         freshSinceMillis = conditions.isDataFresh() ? Math.min(freshSinceMillis, nowMillis) : Long.MAX_VALUE;
         Decision decision = new Decision(context, evidence, conditions, seed);
         actOnFindings(decision);
+        lateHarm.runDueChecks(decision);
         if (conditions.isDataFresh() && !decision.isFinal()) {
             adoptSavedStage(saved);
             scheduler.advanceProbes(decision);
@@ -152,7 +157,14 @@ final class DecisionPolicy {
     }
 
     List<GateHold> listHolds(Conditions conditions) {
-        return new Holds(context).listHolds(conditions, detectorSet, scheduler, anomalyFilter, stages);
+        List<GateHold> holds = new ArrayList<>(lateHarm.listHolds());
+        holds.addAll(new Holds(context).listHolds(conditions, detectorSet, scheduler, anomalyFilter, stages));
+        holds.sort(Comparator.comparing(GateHold::getKind));
+        return holds;
+    }
+
+    LateHarmResponse getLateHarm() {
+        return lateHarm;
     }
 
     private void actOnFindings(Decision decision) {

@@ -180,10 +180,10 @@ public final class Gate implements AutoCloseable {
         return Decision.readNotices(context.records).getShadowRollback();
     }
 
-    /** Returns why the stage has not passed, most serious first. Cheaper than {@link #explain}. */
+    /** Returns why the stage has not passed, most serious first; in the watch, only late harm. Cheaper than {@link #explain}. */
     public List<GateHold> listHolds(long nowMillis, Conditions conditions) {
         counts.advanceTime(nowMillis);
-        return saved.promoted() ? List.of() : policy.listHolds(conditions);
+        return saved.promoted() ? policy.getLateHarm().listHolds() : policy.listHolds(conditions);
     }
 
     public Explanation explain(long nowMillis, Conditions conditions) {
@@ -202,7 +202,8 @@ public final class Gate implements AutoCloseable {
                 .forEach(warning -> rows.add(evidence.describeTest(warning.cohort(), warning.metric(), null, false)
                         .setHarmProgress(Math.min(1, warning.progress()))
                         .build()));
-        return new Explanation(saved.stageIndex(), stage.getElapsedMillis(), holds, rows, openProbes);
+        rows.addAll(policy.getLateHarm().listEvidence());
+return new Explanation(saved.stageIndex(), stage.getElapsedMillis(), holds, rows, openProbes);
     }
 
     /** Unsubscribes from the counts. */

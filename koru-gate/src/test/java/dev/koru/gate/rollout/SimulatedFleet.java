@@ -58,6 +58,9 @@ final class SimulatedFleet {
     /** While set, summaries queue up instead of arriving. */
     boolean stalled;
 
+    /** The robots without a link. They keep their model, and their summaries arrive once none is left. */
+    Predicate<RobotSecond> offline = robot -> false;
+
     /** Receives each robot's second with its takeovers, as an export would list it. */
     ObjIntConsumer<RobotSecond> reportObserver = (robot, takeoverCount) -> {};
 
@@ -199,7 +202,9 @@ final class SimulatedFleet {
         for (long second = 0; second < timeout.toSeconds() && !condition.getAsBoolean(); second++) {
             nowMillis += 1000;
             gate.getSummaries().advanceTime(nowMillis);
-            while (!stalled && !queuedSummaries.isEmpty()) {
+            boolean connected = !stalled
+                    && (queuedSummaries.isEmpty() || Arrays.stream(robots).noneMatch(offline));
+            while (connected && !queuedSummaries.isEmpty()) {
                 queuedSummaries.remove().run();
             }
             for (RobotSecond robot : robots) {
@@ -294,7 +299,7 @@ final class SimulatedFleet {
     }
 
     private void runSecond(RobotSecond robot) {
-        if (robot.assignedCandidate != gate.isOnCandidate(robot.cohort.id())) {
+        if (robot.assignedCandidate != gate.isOnCandidate(robot.cohort.id()) && !offline.test(robot)) {
             robot.assignedCandidate = !robot.assignedCandidate;
             robot.secondsSinceAssignment = 0;
         }
@@ -344,7 +349,7 @@ final class SimulatedFleet {
                 counter.addValues(counter.findHandle(CYCLE_TIME.getName()), 1, cycleTime, 0);
             }
         };
-        if (stalled) {
+        if (stalled || offline.test(robot)) {
             queuedSummaries.add(summary);
         } else {
             summary.run();

@@ -59,6 +59,12 @@ final class DelayedSink implements HealthSink {
     }
 
     @Override
+public void addWorkPeriod(int robot, boolean onCandidate, int workingSeconds, int ageSeconds) {
+int delay = delaySeconds[robot];
+scheduler.scheduleAction(delay, () -> target.addWorkPeriod(robot, onCandidate, workingSeconds, ageSeconds + delay));
+}
+
+@Override
     public void addSums(int cohort, int metric, double numerator, double denominator) {
         scheduler.scheduleAction(meanDelaySeconds, () -> target.addSums(cohort, metric, numerator, denominator));
     }

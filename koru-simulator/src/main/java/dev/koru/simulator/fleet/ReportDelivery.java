@@ -155,8 +155,10 @@ final class ReportDelivery {
     private void accumulateLateWork(int robot, Gap gap) {
         if (gap.defersWork && hasAnyFlag(robot, WORKING) && !hasAnyFlag(robot, FROZEN)) {
             int seconds = scheduler.getNowSeconds() - gap.updateSeconds;
-            if (hasAnyFlag(robot, ON_CANDIDATE)) {
-                gap.candidateWorkingSeconds += seconds;
+            boolean onCandidate = hasAnyFlag(robot, ON_CANDIDATE);
+int endSeconds = scheduler.getNowSeconds();
+gap.signals.add(() -> sink.addWorkPeriod(robot, onCandidate, seconds, scheduler.getNowSeconds() - endSeconds));
+if (onCandidate) { gap.candidateWorkingSeconds += seconds;
             } else {
                 gap.oldModelWorkingSeconds += seconds;
             }
