@@ -23,7 +23,7 @@
     </dependency>
     <dependency>
       <groupId>dev.koru</groupId>
-      <artifactId>koru-count</artifactId>
+      <artifactId>koru-gate</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

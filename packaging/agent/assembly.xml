@@ -23,7 +23,13 @@
       <source>${project.basedir}/../packaging/agent/koru-agent.service</source>
     </file>
     <file>
+      <source>${project.basedir}/../packaging/agent/koru-site-node.service</source>
+    </file>
+    <file>
       <source>${project.basedir}/../docs/agent.md</source>
+    </file>
+    <file>
+      <source>${project.basedir}/../docs/site-node.md</source>
     </file>
   </files>
   <fileSets>

@@ -1,3 +1,4 @@
 description: Drawn harm on a promoted model at one site, from a minute into a four-hour outage of its uplink.
 extends: ../drawn/good-life.yaml
+fleet: {site_nodes: true}
 evaluation: {watch_duration: 2d, drawn_harm: {min_factor: 3, max_factor: 10, scopes: [site], offline_for: 4h}}

@@ -57,10 +57,17 @@ function renderCluster(cluster) {
     partition.leader ?? createElement("strong", "bad", "none"),
     formatAge(partition.data_age_millis),
   ]);
+  const siteNodes = (cluster.site_nodes ?? []).map((node) => [
+    `${node.name} (${node.site})`,
+    formatAge(node.contact_age_millis),
+    node.connected_robot_count === null ? "" : formatCount(node.connected_robot_count),
+    node.hold_count ? createElement("strong", "bad", formatCount(node.hold_count)) : "",
+  ]);
   setContent(
     "cluster",
     ...cluster.warnings.map((warning) => createElement("p", "warning", warning)),
     createTable(["Node", "State", "Robots"], nodes),
     createTable(["Partition", "Leader", "Data age"], partitions),
+    ...(siteNodes.length > 0 ? [createTable(["Site node", "Last contact", "Robots", "Holds"], siteNodes)] : []),
   );
 }

@@ -10,12 +10,14 @@ import dev.koru.agent.report.ReportCollector;
 import dev.koru.agent.report.ReportContext;
 import dev.koru.agent.report.ReportSource;
 import dev.koru.agent.report.ReportSpool;
+import dev.koru.agent.site.SiteLinks;
 import dev.koru.agent.storage.AgentState;
 import dev.koru.agent.storage.SpoolBlock;
 import dev.koru.protocol.Components;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.Capability;
+import dev.koru.protocol.wire.ClusterAddresses;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.GrantRequest;
@@ -23,6 +25,7 @@ import dev.koru.protocol.wire.Hello;
 import dev.koru.protocol.wire.Hold;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.RobotStatus;
+import dev.koru.protocol.wire.SiteReport;
 import dev.koru.protocol.wire.Summary;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.Network;
@@ -53,6 +56,8 @@ public final class Agent {
     private final FrameSender sender;
     private final ReportCollector collector;
     private final ComponentSet components;
+    private final SiteLinks siteLinks;
+    private final GatewaySource gateways;
     private LongConsumer saveListener = sequence -> {};
     private long statusRefreshMillis = Long.MIN_VALUE;
 
@@ -70,7 +75,9 @@ public final class Agent {
             AgentPorts ports,
             GatewaySource gateways) {
         this.eventLoop = eventLoop;
+        this.gateways = gateways;
         bootId = random.nextLong();
+        siteLinks = new SiteLinks(eventLoop, network, new SiteRobot());
         link = new GatewayLink(eventLoop, network, random, gateways, new LinkListener());
         spool = new ReportSpool(
                 ports.storage(), config.spoolCapacityBytes(), sequence -> saveListener.accept(sequence));
@@ -88,6 +95,7 @@ public final class Agent {
     public void start() {
         components.start();
         link.start();
+        siteLinks.setCaches(gateways.listSiteCaches());
     }
 
     /** Tells the gate of the stop, disconnects, and runs {@code onDurable} once all is saved. Only backlogs and gaps may follow. */
@@ -97,6 +105,7 @@ public final class Agent {
         Runnable onStepDone = () -> {
             if (pendingStepCount.decrementAndGet() == 0) {
                 link.stop();
+                siteLinks.setCaches(List.of());
                 sender.onDisconnected();
                 onDurable.run();
             }
@@ -251,6 +260,13 @@ public final class Agent {
         collector.addReport(report, endMillis, ReportSource.combine(sources));
         sender.getActivations()
                 .onReport(() -> components.getComponents().stream().anyMatch(Component::runsCandidate));
+        siteLinks.addReport(
+                report,
+                endMillis,
+                () -> sources.values().stream()
+                        .filter(source -> !source.attribution().getAmbiguous())
+                        .map(ReportSource::modelId)
+                        .toList());
         sources.forEach((name, source) -> {
             if (!source.attribution().getAmbiguous()) {
                 components
@@ -314,6 +330,11 @@ public final class Agent {
         }
 
         @Override
+        public void onAddresses(ClusterAddresses addresses) {
+            siteLinks.setCaches(addresses.getSiteCachesList());
+        }
+
+        @Override
         public void onConnected() {
             collector.getActivationCounter().onConnected();
             sender.onQueueingDelay(link.getQueueingDelayMillis());
@@ -352,6 +373,33 @@ public final class Agent {
             } else if (message.hasGrantRefusal()) {
                 forEachSupervisor(supervisor -> supervisor.onGrantRefusal(message.getGrantRefusal()));
             }
+        }
+    }
+
+    private final class SiteRobot implements SiteLinks.Robot {
+        @Override
+        public boolean isOffline() {
+            return link.findGateway().isEmpty();
+        }
+
+        @Override
+        public List<SiteReport.Model> listRunningModels() {
+            return components.getComponents().stream()
+                    .flatMap(component -> component.describeRunningModel().stream())
+                    .toList();
+        }
+
+        @Override
+        public boolean isOwnSite(Hold hold) {
+            AgentState state = components.getMainSupervisor().getState();
+            return state.hasSiteId()
+                    && state.getSiteId() == hold.getStableSiteId()
+                    && state.getClusterId().equals(hold.getClusterId());
+        }
+
+        @Override
+        public HoldResult placeHold(Hold hold) {
+            return Agent.this.placeHold(hold);
         }
     }
 

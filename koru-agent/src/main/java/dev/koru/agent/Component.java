@@ -15,6 +15,7 @@ import dev.koru.protocol.wire.GrantRequest;
 import dev.koru.protocol.wire.Hold;
 import dev.koru.protocol.wire.PromotionReport;
 import dev.koru.protocol.wire.RobotStatus;
+import dev.koru.protocol.wire.SiteReport;
 import dev.koru.protocol.wire.Summary;
 import dev.koru.runtime.EventLoop;
 import java.util.List;
@@ -94,6 +95,18 @@ final class Component {
                         .setDigest(knownGood.getDigest())
                         .setRolloutId(knownGood.getRolloutId())
                         .setComponent(name)
+                        .build());
+    }
+
+    Optional<SiteReport.Model> describeRunningModel() {
+        return supervisor
+                .findRunningDigest()
+                .map(digest -> SiteReport.Model.newBuilder()
+                        .setComponent(name)
+                        .setDigest(digest)
+                        .setName(supervisor
+                                .findModelName(ModelDigests.toModelId(digest))
+                                .orElse(""))
                         .build());
     }
 

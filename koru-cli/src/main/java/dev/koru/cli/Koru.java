@@ -19,6 +19,7 @@ import dev.koru.cli.report.ReportCommand;
 import dev.koru.cli.robot.RobotCommand;
 import dev.koru.cli.rollout.RolloutCommand;
 import dev.koru.cli.server.ServerCommand;
+import dev.koru.cli.site.SiteCommand;
 import dev.koru.cli.webhook.WebhookCommand;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -161,6 +162,7 @@ public final class Koru {
         groups.put("enrollment", EnrollmentCommand.class);
         groups.put("webhook", WebhookCommand.class);
         groups.put("server", ServerCommand.class);
+        groups.put("site", SiteCommand.class);
         groups.put("node", NodeCommand.class);
         return groups;
     }

@@ -22,6 +22,7 @@ import dev.koru.controller.api.ReportService;
 import dev.koru.controller.api.RequestExecutor;
 import dev.koru.controller.api.RobotService;
 import dev.koru.controller.api.RolloutService;
+import dev.koru.controller.api.SiteNodeService;
 import dev.koru.controller.api.TrustService;
 import dev.koru.controller.api.UploadService;
 import dev.koru.controller.api.WebhookService;
@@ -230,7 +231,15 @@ public final class Controller {
                         new MetricService(requests, partitions),
                         new RobotService(requests, partitions, tracker),
                         new HoldService(requests),
-                        new ClusterService(context, requests, observer, nodes, partitions, modelCopies, modelStore),
+                        new ClusterService(
+                                context,
+                                requests,
+                                observer,
+                                nodes,
+                                partitions,
+                                modelCopies,
+                                modelStore,
+                                new SiteNodeService(requests, gateRunner)),
                         new AccessService(requests, tokenCache),
                         new EnrollmentService(requests, partitions, context.trust()),
                         new PolicyService(requests, context::trustRoots),

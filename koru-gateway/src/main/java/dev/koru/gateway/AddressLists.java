@@ -68,7 +68,8 @@ final class AddressLists {
         caches.forEach(cache -> list.addSiteCachesBuilder()
                 .setName(cache.getRobotName())
                 .setHost(cache.getHost())
-                .setBasePort(cache.getBasePort()));
+                .setBasePort(cache.getBasePort())
+                .setKeyDigest(cache.getKeyDigest()));
         return assignId(list);
     }
 

@@ -65,7 +65,7 @@ class ApiServerTest {
         node.setAnswer(
                 "ClusterApi.changeSettings",
                 arguments -> new Settings(
-                        null, null, null, null, List.of(SiteCacheAddress.of("other", ":1", 7400)), null, null));
+                        null, null, null, null, List.of(SiteCacheAddress.of("other", ":1", 7400, "")), null, null));
         Settings removal = new Settings(null, null, null, null, List.of(new SiteCacheAddress("cache", "")), null, null);
 
         assertThat(StubNode.connect("admin", node.getUrl())

@@ -73,7 +73,16 @@ public final class StubNode implements AutoCloseable {
         setAnswer(
                 "ClusterApi.getStatus",
                 arguments -> new ClusterStatus(
-                        "test", "node1", "node1", true, new Stamp(1, 1, 1), 2, List.of(), List.of(), List.of()));
+                        "test",
+                        "node1",
+                        "node1",
+                        true,
+                        new Stamp(1, 1, 1),
+                        2,
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        List.of()));
         server = startServer((ControllerApi) createProxy(ControllerApi.class), () -> true);
     }
 

@@ -12,6 +12,7 @@ import java.security.PublicKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,10 +39,17 @@ final class RootTrustManager extends X509ExtendedTrustManager {
 
     private final RootRole role;
     private final PeerKind peerKind;
+    private final InstantSource clock;
     private final List<Root> roots;
 
     /** A site cache acts as a {@link PeerKind#NODE}, with a certificate under the {@code role} of robots. */
     RootTrustManager(TrustRoots trustRoots, RootRole role, PeerKind peerKind) {
+        this(trustRoots, role, peerKind, InstantSource.system());
+    }
+
+    /** The expiry of robot certificates is checked against {@code clock}. */
+    RootTrustManager(TrustRoots trustRoots, RootRole role, PeerKind peerKind, InstantSource clock) {
+        this.clock = clock;
         this.role = role;
         this.peerKind = peerKind;
         // Only a gateway needs the speed, which costs memory.
@@ -88,7 +96,7 @@ final class RootTrustManager extends X509ExtendedTrustManager {
             throw new CertificateException("the certificate is not signed by this cluster's " + role + " root");
         }
         Instant expiry = chain[0].getNotAfter().toInstant();
-        if (peerKind == PeerKind.ROBOT && expiry.isBefore(Instant.now())) {
+        if (peerKind == PeerKind.ROBOT && expiry.isBefore(clock.instant())) {
             throw new CertificateException("the robot certificate expired at " + expiry);
         }
     }

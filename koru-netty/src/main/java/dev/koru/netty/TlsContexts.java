@@ -13,6 +13,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.security.cert.X509Certificate;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -82,8 +83,17 @@ final class TlsContexts {
                 SslContextBuilder.forServer(identity.privateKey(), listCertificates(identity))
                         .clientAuth(ClientAuth.REQUIRE),
                 identity,
-                new RootTrustManager(credentials.trustRoots(), RootRole.fromPeerKind(clientKind), clientKind),
+                new RootTrustManager(
+                        credentials.trustRoots(), RootRole.fromPeerKind(clientKind), clientKind, selectClock(identity)),
                 List.of(getWireProtocol(clientKind)));
+    }
+
+    /** A site node must accept its robots whatever its clock says, so it uses the time at which a controller last certified it. */
+    private InstantSource selectClock(Identity identity) {
+        return credentials.trustRoots().listTrusted(RootRole.ROBOT).stream()
+                        .anyMatch(root -> Certificates.isSignedBy(identity.certificate(), root))
+                ? InstantSource.fixed(identity.certificate().getNotBefore().toInstant())
+                : InstantSource.system();
     }
 
     private X509Certificate[] listCertificates(Identity identity) {

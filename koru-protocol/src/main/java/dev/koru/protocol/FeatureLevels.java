@@ -75,6 +75,11 @@ public final class FeatureLevels {
         return getCommittedLevel(settings) >= SEVENTH;
     }
 
+    /** Returns whether a site cache can have a key, with which it holds the robots of its site. */
+    public static boolean supportsSiteNodes(ClusterSettings settings) {
+        return getCommittedLevel(settings) >= SEVENTH;
+    }
+
     /** Returns whether nodes have regions, by which replicas are placed. */
     public static boolean supportsRegions(ClusterSettings settings) {
         return getCommittedLevel(settings) >= SEVENTH;

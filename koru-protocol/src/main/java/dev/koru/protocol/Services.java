@@ -7,6 +7,8 @@ import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.RobotMessage;
+import dev.koru.protocol.wire.SiteHolds;
+import dev.koru.protocol.wire.SiteReport;
 import dev.koru.protocol.wire.SuspendRequest;
 import dev.koru.protocol.wire.SuspendResponse;
 import dev.koru.runtime.Port;
@@ -19,6 +21,8 @@ public final class Services {
 
     public static final Service<RobotMessage, GatewayMessage> ROBOT =
             new Service<>(Port.ROBOT, RobotMessage.parser(), RobotLimits.MAX_FRAME_BYTES, GatewayMessage.parser(), MIB);
+    public static final Service<SiteReport, SiteHolds> SITE =
+            new Service<>(Port.ROBOT, SiteReport.parser(), 16 * KIB, SiteHolds.parser(), 16 * KIB);
     public static final Service<SuspendRequest, SuspendResponse> SUSPEND = createSuspendService(Port.SUSPEND);
     public static final Service<SuspendRequest, SuspendResponse> SUSPEND_RELAY =
             createSuspendService(Port.SUSPEND_RELAY);

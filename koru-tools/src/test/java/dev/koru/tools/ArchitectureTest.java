@@ -100,6 +100,7 @@ class ArchitectureTest {
                 "step",
                 "scheduler",
                 "stage",
+                "site",
                 "rollout",
                 "offline");
         for (int index = 0; index < layers.size() - 1; index++) {

@@ -14,7 +14,13 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "agent",
         description = "Run the agent on a robot, or manage it with a subcommand.",
-        subcommands = {EnrollCommand.class, StatusCommand.class, RevertCommand.class, CacheCommand.class})
+        subcommands = {
+            EnrollCommand.class,
+            StatusCommand.class,
+            RevertCommand.class,
+            CacheCommand.class,
+            SiteCommand.class
+        })
 public final class AgentCommand implements Callable<Integer> {
     @Mixin
     DirectoryOption directoryOption;

@@ -73,6 +73,10 @@ final class StatusCommand implements Callable<Integer> {
             out.println(Json.MAPPER.writeValueAsString(status));
             return;
         }
+        printCacheStatus(out, status);
+    }
+
+    static void printCacheStatus(PrintWriter out, CacheStatus status) {
         out.println("Gateway:          " + (status.connected() ? "connected" : "not connected"));
         out.println("Files:            " + status.fileCount());
         out.println("Used bytes:       " + status.usedBytes() + " of " + status.capacityBytes());

@@ -107,6 +107,11 @@ final class AddressBook implements GatewaySource {
         }
     }
 
+    @Override
+    public List<ClusterAddresses.Address> listSiteCaches() {
+        return clusterAddresses.getSiteCachesList();
+    }
+
     /** Returns the site's caches, and then the gateways in an order that spreads the robots over them. */
     List<NodeAddress> listModelServers() {
         List<NodeAddress> configuredCaches = Stream.ofNullable(config.siteCache())

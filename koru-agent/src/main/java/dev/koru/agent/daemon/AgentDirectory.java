@@ -39,6 +39,15 @@ public record AgentDirectory(Path root) {
         return root.resolve("cache.sock");
     }
 
+    /** Has a site node's key, baselines and holds. */
+    public Path getSiteDirectory() {
+        return root.resolve("site");
+    }
+
+    public Path getSiteSocketFile() {
+        return root.resolve("site.sock");
+    }
+
     public Path getGapDirectory() {
         return root.resolve("control.sock.gaps");
     }

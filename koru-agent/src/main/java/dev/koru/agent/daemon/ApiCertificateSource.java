@@ -14,6 +14,7 @@ import dev.koru.security.RootRole;
 import dev.koru.security.TrustRoots;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,10 @@ record ApiCertificateSource(AgentDirectory directory, AddressBook addresses) imp
     }
 
     private KoruClient connect(TrustRoots roots) {
+        return connect(roots, addresses.listApiEndpoints());
+    }
+
+    KoruClient connect(TrustRoots roots, List<URI> endpoints) {
         List<X509Certificate> authorities = new ArrayList<>(roots.listTrusted(RootRole.NODE));
         try {
             if (LocalDisk.pathExists(directory.getApiAuthorityFile())) {
@@ -57,6 +62,6 @@ record ApiCertificateSource(AgentDirectory directory, AddressBook addresses) imp
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return KoruClient.connect(addresses.listApiEndpoints(), new ServerTrust(authorities, false), null);
+        return KoruClient.connect(endpoints, new ServerTrust(authorities, false), null);
     }
 }

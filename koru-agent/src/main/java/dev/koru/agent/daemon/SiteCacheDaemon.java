@@ -1,6 +1,7 @@
 package dev.koru.agent.daemon;
 
 import dev.koru.agent.local.CacheStatusSocket;
+import dev.koru.agent.model.CacheStatus;
 import dev.koru.agent.model.SiteCache;
 import dev.koru.netty.SystemEnvironment;
 import dev.koru.protocol.wire.ClusterAddresses;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +36,14 @@ public final class SiteCacheDaemon implements Closeable {
     private static final String ADDRESS_FILE_NAME = "addresses";
 
     private final Closeable directoryLock;
-    private final SystemEnvironment environment;
+    final SystemEnvironment environment;
+    final AddressBook addresses;
+
+    /** The latest, which a renewal replaces. */
+    volatile Credentials credentials;
+
+    final RobotNetwork network;
+    final Supplier<CacheStatus> statusReader;
     private final CacheStatusSocket statusSocket;
 
     /** Starts serving on the model port of {@code listenAddress}. */
@@ -42,19 +51,19 @@ public final class SiteCacheDaemon implements Closeable {
             throws IOException {
         DaemonConfig config = directory.readConfig();
         directoryLock = LocalDisk.open(directory.root()).lock();
-        Credentials credentials = Credentials.load(directory.getCredentialsDirectory());
+        credentials = Credentials.load(directory.getCredentialsDirectory());
         environment = new SystemEnvironment(
                 directory.getCacheDirectory(), credentials, listenAddress.host(), listenAddress.basePort());
         EventLoop eventLoop = environment.createEventLoop("cache");
         Executor worker = environment.createWorker("models");
         ModelStore store = ModelStore.open(environment.getDisk());
         ProxySettings proxies = ProxySettings.readEnvironment();
-        AddressBook addresses = new AddressBook(
+        addresses = new AddressBook(
                 config,
                 eventLoop,
                 environment.createWorker("addresses"),
                 address -> AddressBook.resolveHost(proxies, address));
-        RobotNetwork network = new RobotNetwork(environment, credentials, proxies, addresses::isResolvedAddress);
+        network = new RobotNetwork(environment, credentials, proxies, addresses::isResolvedAddress);
         addresses.useStorage(loadAddresses(), changed -> worker.execute(() -> saveAddresses(changed)));
         addresses.start(() -> {});
         SiteCache cache = new SiteCache(
@@ -77,11 +86,14 @@ public final class SiteCacheDaemon implements Closeable {
                         new ModelServer(store, loop, environment.createWorker("model-reads"), cache.createPolicy(loop)))
                 .toList();
         ModelServer.listen(network, ModelServices.ROBOT_MODELS, servers);
-        statusSocket = new CacheStatusSocket(
-                directory.getCacheSocketFile(),
-                environment.createWorker("status"),
-                () -> CompletableFuture.supplyAsync(cache::getStatus, eventLoop).join());
-        CertificateRenewer.create(directory, credentials, addresses, true, network::setCredentials)
+        statusReader =
+                () -> CompletableFuture.supplyAsync(cache::getStatus, eventLoop).join();
+        statusSocket =
+                new CacheStatusSocket(directory.getCacheSocketFile(), environment.createWorker("status"), statusReader);
+        CertificateRenewer.create(directory, credentials, addresses, true, changed -> {
+                    network.setCredentials(changed);
+                    credentials = changed;
+                })
                 .start(environment, eventLoop, () -> false);
         LOG.info("The site cache listens on {}:{}", listenAddress.host(), listenAddress.getPort(Port.ROBOT_MODELS));
     }

@@ -190,6 +190,10 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         return result;
     }
 
+    public Optional<String> findRunningDigest() {
+        return Optional.ofNullable(monitor.getRunningDigest()).filter(ModelDigests::isValid);
+    }
+
     /** Runs {@code onDurable} once the current state is durable. */
     public void saveState(Runnable onDurable) {
         ports.storage().saveState(state.getState(), onDurable);

@@ -5,6 +5,7 @@ import static dev.koru.protocol.report.RobotLimits.SILENCE_TIMEOUT_MILLIS;
 
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.TokenBucket;
+import dev.koru.protocol.wire.ClusterAddresses;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.GrantRequest;
@@ -81,6 +82,8 @@ public final class GatewayLink {
 
         /** Runs for the updates of every connection, including the standby. */
         void onDirectiveUpdate(DirectiveUpdate update);
+
+        default void onAddresses(ClusterAddresses addresses) {}
 
         /** A new connection has received its directive, and carries the robot's messages from now on. */
         void onConnected();
@@ -566,6 +569,7 @@ public final class GatewayLink {
             }
             if (update.hasAddresses()) {
                 source.acceptAddresses(update.getAddresses());
+                listener.onAddresses(update.getAddresses());
             }
             if (update.hasDirective()) {
                 // The other connection can have named its region before this list arrived.

@@ -17,6 +17,11 @@ public interface GatewaySource {
 
     default void acceptAddresses(ClusterAddresses addresses) {}
 
+    /** Returns the caches of the last accepted addresses, which may be from an earlier run. */
+    default List<ClusterAddresses.Address> listSiteCaches() {
+        return List.of();
+    }
+
     /** {@code onChange} must run after each change of a list. */
     default void start(Runnable onChange) {}
 }

@@ -37,6 +37,9 @@ public interface ClusterApi {
     /** Changes the settings that are present in {@code changes}. */
     CompletableFuture<Settings> changeSettings(MutationContext context, Settings changes);
 
+    /** Records a site node's state, and returns its baselines. Every replica answers from its own state. */
+    CompletableFuture<SiteSyncResult> syncSiteNode(SiteSync request);
+
     /** Returns a versioned, checksummed snapshot of the controller state with every saved decision. */
     CompletableFuture<byte[]> createBackup();
 

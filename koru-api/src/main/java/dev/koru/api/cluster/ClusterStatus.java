@@ -1,9 +1,11 @@
 package dev.koru.api.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.koru.api.Stamp;
 import java.net.URI;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodes every member of the cluster
  * @param partitions the ingest partitions
  * @param warnings conditions that need an operator, each with the command that resolves it
+ * @param siteNodes the site caches that have a key; absent if there are none
  */
 public record ClusterStatus(
         String clusterId,
@@ -27,7 +30,23 @@ public record ClusterStatus(
         int featureLevel,
         List<NodeStatus> nodes,
         List<PartitionStatus> partitions,
-        List<String> warnings) {
+        List<String> warnings,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SiteNode> siteNodes) {
+
+    /** Returns this status with {@code newSiteNodes}, and their {@code siteWarnings} after its own. */
+    public ClusterStatus withSiteNodes(List<SiteNode> newSiteNodes, List<String> siteWarnings) {
+        return new ClusterStatus(
+                clusterId,
+                respondingNode,
+                leader,
+                majorityAvailable,
+                stamp,
+                featureLevel,
+                nodes,
+                partitions,
+                Stream.concat(warnings.stream(), siteWarnings.stream()).toList(),
+                newSiteNodes);
+    }
 
     public Optional<URI> findLeaderUrl() {
         return nodes.stream()
@@ -66,6 +85,25 @@ public record ClusterStatus(
             int siteCount,
             int robotCount,
             @Nullable Long dataAgeMillis) {}
+
+    /**
+     * A site node, as of its last request to the responding node. The counts are absent if there has been none.
+     *
+     * @param name the robot id under which it is enrolled
+     * @param site empty if that robot is retired or revoked, so that no robot accepts the node
+     * @param contactAgeMillis the time since that request
+     * @param connectedRobotCount the robots that copy their events to it
+     * @param watchCount the models for which it has baselines
+     * @param holdCount the holds that it offers to the robots
+     */
+    public record SiteNode(
+            String name,
+            String site,
+            String address,
+            @Nullable Long contactAgeMillis,
+            @Nullable Integer connectedRobotCount,
+            @Nullable Integer watchCount,
+            @Nullable Integer holdCount) {}
 
     /** A controller's part in consensus. */
     public enum ReplicaState {

@@ -17,6 +17,8 @@ import dev.koru.api.cluster.RepairRequest;
 import dev.koru.api.cluster.RequestState;
 import dev.koru.api.cluster.RequestStateQuery;
 import dev.koru.api.cluster.Settings;
+import dev.koru.api.cluster.SiteSync;
+import dev.koru.api.cluster.SiteSyncResult;
 
 /** The endpoints of nodes, settings and backups. */
 public final class ClusterEndpoints {
@@ -65,6 +67,8 @@ public final class ClusterEndpoints {
             Endpoint.of(READ, "/settings", VIEWER, NoParameters.class, Settings.class, "Show the cluster settings");
     public static final Endpoint<Settings, Settings> CHANGE_SETTINGS =
             Endpoint.of(ACTION, "/settings", ADMIN, Settings.class, Settings.class, "Change cluster settings");
+    public static final Endpoint<SiteSync, SiteSyncResult> SYNC_SITE_NODE = Endpoint.of(
+            ACTION, "/site-nodes/sync", null, SiteSync.class, SiteSyncResult.class, "Send a site node its baselines");
     public static final Endpoint<NoParameters, byte[]> CREATE_BACKUP = Endpoint.of(
             SLOW_READ, "/backup", Role.BACKUP, NoParameters.class, byte[].class, "Download the controller state");
     public static final Endpoint<BackupFileQuery, byte[]> READ_BACKUP_FILE = Endpoint.of(

@@ -4,6 +4,7 @@ import dev.koru.api.client.KoruClient;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.cluster.ClusterStatus.NodeStatus;
 import dev.koru.api.cluster.ClusterStatus.PartitionStatus;
+import dev.koru.api.cluster.ClusterStatus.SiteNode;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.cli.common.ApiCommand;
 import dev.koru.cli.common.ExitCodes;
@@ -42,10 +43,22 @@ final class StatusCommand extends ApiCommand {
                 .addColumn("ROBOTS", PartitionStatus::robotCount)
                 .addColumn("DATA AGE", partition -> TextFormats.formatMillis(partition.dataAgeMillis()))
                 .format(status.partitions());
+        String siteNodes = status.siteNodes().isEmpty()
+                ? ""
+                : "\n"
+                        + new TextTable<SiteNode>()
+                                .addColumn("SITE NODE", SiteNode::name)
+                                .addColumn("SITE", SiteNode::site)
+                                .addColumn("ADDRESS", SiteNode::address)
+                                .addColumn("LAST CONTACT", node -> TextFormats.formatMillis(node.contactAgeMillis()))
+                                .addColumn("ROBOTS", SiteNode::connectedRobotCount)
+                                .addColumn("WATCHED MODELS", SiteNode::watchCount)
+                                .addColumn("HOLDS", SiteNode::holdCount)
+                                .format(status.siteNodes());
         return "Cluster " + status.clusterId() + " as seen by " + status.respondingNode() + ": "
                 + (status.majorityAvailable() ? "leader " + status.leader() : "NO MAJORITY")
                 + " (generation " + status.stamp().generation() + ", epoch "
                 + status.stamp().epoch() + ", index " + status.stamp().index() + ")\n\n"
-                + nodes + "\n" + partitions + TextFormats.formatSection("Warnings", status.warnings());
+                + nodes + "\n" + partitions + siteNodes + TextFormats.formatSection("Warnings", status.warnings());
     }
 }

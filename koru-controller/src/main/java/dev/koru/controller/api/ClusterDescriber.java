@@ -92,7 +92,8 @@ record ClusterDescriber(
                 FeatureLevels.getCommittedLevel(local.state().getSettings()),
                 nodes.stream().map(this::describeNode).toList(),
                 partitionIds.stream().map(this::describePartition).toList(),
-                warnings);
+                warnings,
+                List.of());
     }
 
     private ClusterStatus.NodeStatus describeNode(NodeReplicas replicas) {

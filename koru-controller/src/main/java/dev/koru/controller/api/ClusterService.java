@@ -13,6 +13,8 @@ import dev.koru.api.cluster.RepairRequest;
 import dev.koru.api.cluster.Settings;
 import dev.koru.api.cluster.SiteCacheAddress;
 import dev.koru.api.cluster.SiteDownloadRate;
+import dev.koru.api.cluster.SiteSync;
+import dev.koru.api.cluster.SiteSyncResult;
 import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.endpoint.Endpoint;
 import dev.koru.cluster.NodeContext;
@@ -58,6 +60,7 @@ public final class ClusterService implements ClusterApi {
     private final PartitionCaller partitions;
     private final ModelCopies modelCopies;
     private final ModelStore modelStore;
+    private final SiteNodeService siteNodes;
     private final QueryCache<ClusterStatus> statusCache;
 
     /** {@code observer} runs on the replica's event loop. */
@@ -68,7 +71,9 @@ public final class ClusterService implements ClusterApi {
             NodeCaller nodes,
             PartitionCaller partitions,
             ModelCopies modelCopies,
-            ModelStore modelStore) {
+            ModelStore modelStore,
+            SiteNodeService siteNodes) {
+        this.siteNodes = siteNodes;
         this.modelStore = modelStore;
         this.nodeContext = nodeContext;
         this.requests = requests;
@@ -104,7 +109,8 @@ public final class ClusterService implements ClusterApi {
                                         .toList())
                         .thenApply(unassigned -> new ClusterDescriber(
                                         nodeContext, topology, local, replicas.join(), unassigned, leaders.join())
-                                .describeCluster(missingCopies.join())));
+                                .describeCluster(missingCopies.join())))
+                .thenApply(siteNodes::addSiteNodes);
     }
 
     /** Lists the nodes whose controller has answered with a status that matches {@code filter}. */
@@ -225,11 +231,13 @@ public final class ClusterService implements ClusterApi {
             var entry = change.addSiteDownloadRatesBuilder().setSiteName(rate.site());
             Optional.ofNullable(rate.bytesPerSecond()).ifPresent(entry::setBytesPerSecond);
         }
-        changes.siteCaches()
-                .forEach(cache -> change.addSiteCachesBuilder()
-                        .setRobotName(cache.robotId())
-                        .setHost(cache.parseHost())
-                        .setBasePort(cache.parseBasePort()));
+        changes.siteCaches().forEach(cache -> {
+            var entry = change.addSiteCachesBuilder()
+                    .setRobotName(cache.robotId())
+                    .setHost(cache.parseHost())
+                    .setBasePort(cache.parseBasePort());
+            Optional.ofNullable(cache.keyDigest()).ifPresent(entry::setKeyDigest);
+        });
         return requests.checkAndSave(
                         requests.createCommand(
                                         context,
@@ -241,11 +249,17 @@ public final class ClusterService implements ClusterApi {
                             if (change.getSiteDownloadRatesCount() > 0) {
                                 DownloadService.checkSupport(state, "site_download_rates");
                             }
+                            SiteNodeService.checkKeys(state, change.getSiteCachesList());
                             if (change.hasNodeFailureTimeoutSeconds()) {
                                 checkPlacementSupport(state, "node_failure_timeout_seconds");
                             }
                         })
                 .thenApply(ClusterService::describeSettings);
+    }
+
+    @Override
+    public CompletableFuture<SiteSyncResult> syncSiteNode(SiteSync request) {
+        return siteNodes.syncNode(request);
     }
 
     @Override
@@ -322,7 +336,8 @@ public final class ClusterService implements ClusterApi {
                 settings.getSiteDownloadBytesPerSecond(),
                 settings.getReportRetentionDays(),
                 settings.getSiteCachesList().stream()
-                        .map(cache -> SiteCacheAddress.of(cache.getRobotName(), cache.getHost(), cache.getBasePort()))
+                        .map(cache -> SiteCacheAddress.of(
+                                cache.getRobotName(), cache.getHost(), cache.getBasePort(), cache.getKeyDigest()))
                         .toList(),
                 settings.getDashboardUrl(),
                 (int) ReplacementPlanner.getTimeout(settings).toSeconds(),

@@ -2,6 +2,7 @@ package dev.koru.controller.gate;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.api.ApiException;
+import dev.koru.api.ErrorCode;
 import dev.koru.api.rollout.Explanation;
 import dev.koru.cluster.NodeContext;
 import dev.koru.controller.peer.Futures;
@@ -18,6 +19,7 @@ import dev.koru.protocol.wire.CounterBatch;
 import dev.koru.protocol.wire.CounterReceipt;
 import dev.koru.protocol.wire.NodeHeartbeat;
 import dev.koru.protocol.wire.PartitionUpdate;
+import dev.koru.protocol.wire.SitePlan;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
 import java.time.Duration;
@@ -175,6 +177,20 @@ public final class GateRunner {
                     }
                     return explanations;
                 },
+                gateLoop);
+    }
+
+    /** Returns the monitored models of a site with their baselines. It fails while a gate of {@code state} has yet to load. Thread-safe. */
+    public CompletableFuture<List<SitePlan.Watch>> describeSite(ControllerState state, int siteId) {
+        return CompletableFuture.supplyAsync(
+                () -> Rollouts.listMonitored(state).stream()
+                        .flatMap(rollout -> Optional.ofNullable(drivers.get(rollout.getId()))
+                                .flatMap(driver -> driver.describeSite(siteId))
+                                .orElseThrow(() -> new ApiException(
+                                        ErrorCode.UNAVAILABLE,
+                                        "the gate of rollout '" + rollout.getName() + "' is loading"))
+                                .stream())
+                        .toList(),
                 gateLoop);
     }
 

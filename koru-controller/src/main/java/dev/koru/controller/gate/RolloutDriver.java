@@ -11,6 +11,7 @@ import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.gate.rollout.WatchExtension;
 import dev.koru.protocol.wire.GateStep;
+import dev.koru.protocol.wire.SitePlan;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -66,6 +67,25 @@ final class RolloutDriver implements AutoCloseable {
 
     int getStageIndex() {
         return gate.getRollout().getStageIndex();
+    }
+
+    /** Returns the watch of the model at a site, or none if the rollout has no cohort there. The result is empty if the gate has failed. */
+    Optional<List<SitePlan.Watch>> describeSite(int siteId) {
+        RolloutRecord rollout = gate.getRollout();
+        if (!gate.hasPlan()) {
+            return Optional.of(List.of());
+        }
+        return gate.callGate(open -> open.describeSite(siteId).stream()
+                .map(baselines -> SitePlan.Watch.newBuilder()
+                        .setComponent(rollout.getModel().getComponent())
+                        .setDigest(rollout.getModel().getDigest())
+                        .setModelName(rollout.getModel().getName())
+                        .setRolloutId(rollout.getId())
+                        .setStage(rollout.getStageIndex() + (Rollouts.isWatched(rollout) ? 2 : 1))
+                        .setFrozen(gate.getConditions().frozenSiteIds().contains(siteId))
+                        .setBaselines(baselines.toByteString())
+                        .build())
+                .toList());
     }
 
     void onState(ControllerState state, RolloutRecord rollout) {

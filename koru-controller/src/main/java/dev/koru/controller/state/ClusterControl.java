@@ -103,7 +103,14 @@ final class ClusterControl {
         }
         Map<String, SiteCache> caches = new TreeMap<>();
         Stream.concat(settings.getSiteCachesList().stream(), changes.stream())
-                .forEach(cache -> caches.put(cache.getRobotName(), cache));
+                .forEach(cache -> caches.merge(
+                        cache.getRobotName(),
+                        cache,
+                        (previous, change) -> previous.hasKeyDigest() && !change.hasKeyDigest()
+                                ? change.toBuilder()
+                                        .setKeyDigest(previous.getKeyDigest())
+                                        .build()
+                                : change));
         caches.values().removeIf(cache -> cache.getHost().isEmpty());
         settings.clearSiteCaches().addAllSiteCaches(caches.values());
     }

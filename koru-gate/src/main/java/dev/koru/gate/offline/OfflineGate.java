@@ -10,6 +10,7 @@ import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.design.Planner;
 import dev.koru.gate.proto.GatePlan;
 import dev.koru.gate.proto.GateSpec;
+import dev.koru.gate.proto.SiteBaselines;
 import dev.koru.gate.rollout.Explanation;
 import dev.koru.gate.rollout.Gate;
 import dev.koru.gate.state.Conditions;
@@ -76,7 +77,7 @@ public final class OfflineGate {
             checkNoEntry();
             events = new EventCounter(counts);
             events.setLateCounting(true);
-events.configure(countedCohorts);
+            events.configure(countedCohorts);
             events.importHistory(importedHistory);
             configureCriticalMetrics();
         }
@@ -90,7 +91,7 @@ events.configure(countedCohorts);
             summaries = new PartitionCounter();
             summaries.setSharedPostingDelay(false);
             summaries.setDeferredSilence(true);
-summaries.setLateCounting(true);
+            summaries.setLateCounting(true);
             summaries.advanceWatermark(counts.getTimeMillis());
             summaries.configure(countedCohorts, metrics);
             summaries.importHistory(importedHistory);
@@ -237,6 +238,11 @@ summaries.setLateCounting(true);
 
     public List<GateHold> listHolds() {
         return getGate().listHolds(counts.getTimeMillis(), conditions);
+    }
+
+    /** See {@link Gate#describeSite}. It is empty before the rollout and after its end. */
+    public Optional<SiteBaselines> describeSite(int siteId) {
+        return gate == null || hasEnded() ? Optional.empty() : gate.describeSite(siteId);
     }
 
     public Explanation explain() {

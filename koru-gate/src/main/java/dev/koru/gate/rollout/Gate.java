@@ -6,8 +6,10 @@ import dev.koru.gate.detector.CriticalEvents;
 import dev.koru.gate.detector.DetectorSet;
 import dev.koru.gate.explanation.EvidenceBuilder;
 import dev.koru.gate.proto.GatePlan;
+import dev.koru.gate.proto.SiteBaselines;
 import dev.koru.gate.scheduler.ExperimentScheduler;
 import dev.koru.gate.scheduler.Probe;
+import dev.koru.gate.site.SiteBaselinesBuilder;
 import dev.koru.gate.stage.StageRows;
 import dev.koru.gate.state.Conditions;
 import dev.koru.gate.state.Records;
@@ -175,6 +177,11 @@ public final class Gate implements AutoCloseable {
         }
     }
 
+    /** Returns what the node of a site needs to watch the model by itself. See {@link SiteBaselinesBuilder#describeSite}. */
+    public Optional<SiteBaselines> describeSite(int siteId) {
+        return SiteBaselinesBuilder.describeSite(context, siteId);
+    }
+
     /** Returns whether shadow mode has prevented a rollback. */
     public boolean hasShadowRollback() {
         return Decision.readNotices(context.records).getShadowRollback();
@@ -203,7 +210,7 @@ public final class Gate implements AutoCloseable {
                         .setHarmProgress(Math.min(1, warning.progress()))
                         .build()));
         rows.addAll(policy.getLateHarm().listEvidence());
-return new Explanation(saved.stageIndex(), stage.getElapsedMillis(), holds, rows, openProbes);
+        return new Explanation(saved.stageIndex(), stage.getElapsedMillis(), holds, rows, openProbes);
     }
 
     /** Unsubscribes from the counts. */

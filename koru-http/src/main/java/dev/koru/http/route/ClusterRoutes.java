@@ -29,6 +29,7 @@ final class ClusterRoutes {
         router.bind(
                 ClusterEndpoints.CHANGE_SETTINGS,
                 call -> cluster.changeSettings(call.context(), checkHosts(call.request())));
+        router.bind(ClusterEndpoints.SYNC_SITE_NODE, call -> cluster.syncSiteNode(call.request()));
         router.bind(ClusterEndpoints.CREATE_BACKUP, call -> cluster.createBackup());
         router.bind(ClusterEndpoints.READ_BACKUP_FILE, call -> cluster.readBackupFile(call.request()));
     }

@@ -37,7 +37,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One seed: a safety phase with random commands under random faults, then a liveness phase, then the history check. A {@link StaleRevertRun} with the same seed follows, for every third seed a {@link RestoreRun}, and for every fifth a {@link GateCountRun}. Every fourth seed repeats its own run and its restore with three components. */
+/** One seed: a safety phase with random commands under random faults, then a liveness phase, then the history check. A {@link StaleRevertRun} with the same seed follows, for every third seed a {@link RestoreRun}, for every fourth a {@link SiteOutageRun}, and for every fifth a {@link GateCountRun}. Every fourth seed repeats its own run and its restore with three components. */
 public final class SeedRun {
     private static final Logger LOG = LoggerFactory.getLogger(SeedRun.class);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
@@ -51,6 +51,7 @@ public final class SeedRun {
     private static final int ROTATION_SEED_INTERVAL = 7;
     private static final int COMPONENT_SEED_INTERVAL = 4;
     private static final List<String> OTHER_COMPONENTS = List.of("grasping", "navigation");
+    private static final int SITE_OUTAGE_SEED_INTERVAL = 4;
     private static final Duration PROBE_FAULT_DURATION = Duration.ofMinutes(3);
     /** The reference clock is exact. A robot's lease is up to 60 ms longer because its own clock is slow. */
     private static final Bounds BOUNDS = Bounds.withTolerances(2, 70);
@@ -96,6 +97,9 @@ public final class SeedRun {
             List<String> otherFailures = new ArrayList<>(StaleRevertRun.runSeed(seed));
             if (seed % RESTORE_SEED_INTERVAL == 0) {
                 otherFailures.addAll(RestoreRun.runSeed(seed, List.of()));
+            }
+            if (seed % SITE_OUTAGE_SEED_INTERVAL == 0) {
+                otherFailures.addAll(SiteOutageRun.runSeed(seed));
             }
             if (seed % GATE_COUNT_SEED_INTERVAL == 0) {
                 otherFailures.addAll(GateCountRun.runSeed(seed));

@@ -10,6 +10,8 @@ final class CostTracker {
     private long watchSeconds;
     private long probedRobotSeconds;
     private int pageCount;
+    private int outageCount;
+    private int holdCount;
 
     CostTracker(int robotCount) {
         this.robotCount = robotCount;
@@ -32,6 +34,14 @@ final class CostTracker {
         pageCount++;
     }
 
+    void recordOutage() {
+        outageCount++;
+    }
+
+    void recordHold() {
+        holdCount++;
+    }
+
     void recordWatchSecond() {
         watchSeconds++;
         probedRobotSeconds += robotCount - assignedRobotCount - rolledBackRobotCount;
@@ -42,6 +52,8 @@ final class CostTracker {
                 watchSeconds == 0 ? null : (double) probedRobotSeconds / watchSeconds / robotCount,
                 (double) switchCount / robotCount,
                 (double) leftRobotCount / robotCount,
-                pageCount);
+                pageCount,
+                outageCount,
+                holdCount);
     }
 }

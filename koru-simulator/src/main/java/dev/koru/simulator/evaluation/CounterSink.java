@@ -83,11 +83,14 @@ final class CounterSink implements HealthSink {
     }
 
     @Override
-public void addWorkPeriod(int robotIndex, boolean onCandidate, int workingSeconds, int ageSeconds) {
-queueSignal(robotIndex, () -> counter.addStaleWork(robotIndex, getModelId(onCandidate), workingSeconds * 1_000L, ageSeconds * 1_000L));
-}
+    public void addWorkPeriod(int robotIndex, boolean onCandidate, int workingSeconds, int ageSeconds) {
+        queueSignal(
+                robotIndex,
+                () -> counter.addStaleWork(
+                        robotIndex, getModelId(onCandidate), workingSeconds * 1_000L, ageSeconds * 1_000L));
+    }
 
-@Override
+    @Override
     public void addSums(int cohortIndex, int metric, double numerator, double denominator) {
         counter.addSums(cohortIndex, metricIds[metric], numerator, denominator);
     }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * cover the {@code harmedCount} trials in which it occurred. A quantile counts a trial that never reaches the event as
  * infinitely late, and is null if it falls on such a trial. Costs are means.
  *
+ * @param outageCount the uplink outages that site nodes watched in all trials; {@code holdCount} of them caused a hold
  * @param alarmCounts the first rollback of each trial, by stage, scope kind and metric
  * @param ruleCounts the same by rule
  */
@@ -49,6 +50,8 @@ public record EvaluationSummary(
         double switchesPerRobot,
         double leftOnOldModelFraction,
         double pagesPerTrial,
+        int outageCount,
+        int holdCount,
         Map<String, Integer> alarmCounts,
         Map<String, Integer> ruleCounts) {
 
@@ -89,6 +92,8 @@ public record EvaluationSummary(
                 computeMean(costs, Costs::switchesPerRobot),
                 computeMean(costs, Costs::leftRobotFraction),
                 computeMean(costs, Costs::pageCount),
+                costs.stream().mapToInt(Costs::outageCount).sum(),
+                costs.stream().mapToInt(Costs::holdCount).sum(),
                 countFirstRollbacks(results, Rollback::label),
                 countFirstRollbacks(results, Rollback::rule));
     }

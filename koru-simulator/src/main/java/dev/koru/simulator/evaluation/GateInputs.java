@@ -76,12 +76,17 @@ public final class GateInputs {
     }
 
     static List<CountedCohort> describeCohorts(List<Site> sites) {
+        return describeCohorts(sites, 0);
+    }
+
+    /** The robot with the index {@code firstRobot} gets the id 0. */
+    static List<CountedCohort> describeCohorts(List<Site> sites, int firstRobot) {
         return sites.stream()
                 .flatMap(site -> site.cohorts().stream())
                 .map(cohort -> new CountedCohort(
                         cohort.index(),
                         OLD_MODEL_ID,
-                        IntStream.range(cohort.firstRobot(), cohort.getEndRobot())
+                        IntStream.range(cohort.firstRobot() - firstRobot, cohort.getEndRobot() - firstRobot)
                                 .boxed()
                                 .toList()))
                 .toList();

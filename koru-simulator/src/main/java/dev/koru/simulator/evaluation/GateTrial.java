@@ -34,6 +34,7 @@ public final class GateTrial {
     private final StageClock stages;
     private final HarmTracker harm;
     private final CostTracker costs;
+    private final VirtualSiteNodes siteNodes;
     private final int warmUpSeconds;
     private final BitSet canaryCohorts = new BitSet();
     private final BitSet assignedCohorts = new BitSet();
@@ -62,6 +63,10 @@ public final class GateTrial {
                 scenario.evaluation(), scenario.rollout().stages().size());
         harm = new HarmTracker(model.getLayout(), feed);
         costs = new CostTracker(model.getLayout().getRobotCount());
+        siteNodes = new VirtualSiteNodes(model, gate, feed, costs, this::logDecision);
+        if (scenario.fleet().siteNodes()) {
+            feed.setSiteNetworkListener(siteNodes);
+        }
         warmUpSeconds = (int) scenario.evaluation().warmUp().toSeconds();
         while (feed.getElapsedSeconds() < warmUpSeconds) {
             runSecond();
@@ -136,6 +141,7 @@ public final class GateTrial {
             excludeCohorts(exclusionsBySecond.pollFirstEntry().getValue());
         }
         feed.advanceOneSecond();
+        siteNodes.finishSecond();
         harm.observeExposure();
         if (stages.isInWatch()) {
             costs.recordWatchSecond();

@@ -50,9 +50,16 @@ public record TrialResult(
      * @param probeTimeFraction the share of the watch's robot time on the old model without a rollback; null without a watch
      * @param switchesPerRobot the mean number of assigned switches, the first one included
      * @param leftRobotFraction the share of unharmed robots that undecided probes left on the old model
+     * @param outageCount the uplink outages that a site node watched
+     * @param holdCount those in which it placed a hold
      */
     public record Costs(
-            @Nullable Double probeTimeFraction, double switchesPerRobot, double leftRobotFraction, int pageCount) {}
+            @Nullable Double probeTimeFraction,
+            double switchesPerRobot,
+            double leftRobotFraction,
+            int pageCount,
+            int outageCount,
+            int holdCount) {}
 
     public boolean hasFalseRollback() {
         return rollbacks.stream().anyMatch(Rollback::isFalse);

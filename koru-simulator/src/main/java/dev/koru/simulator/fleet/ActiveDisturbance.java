@@ -3,6 +3,7 @@ package dev.koru.simulator.fleet;
 import dev.koru.simulator.fleet.RateTable.Modifier;
 import dev.koru.simulator.scenario.Disturbance;
 import dev.koru.simulator.scenario.Disturbance.Kind;
+import dev.koru.simulator.scenario.Link;
 import java.time.Duration;
 import java.util.BitSet;
 
@@ -52,12 +53,20 @@ final class ActiveDisturbance {
             applyRamp(elapsedSeconds);
         }
         selectedRobots.stream().forEach(this::trackModelAge);
+        reportUplink(true);
     }
 
     void endDisturbance() {
         ended = true;
         state.rates().removeModifier(modifier);
         selectedRobots.stream().forEach(this::refreshRobot);
+        reportUplink(false);
+    }
+
+    private void reportUplink(boolean started) {
+        if (disturbance.kind() == Kind.OUTAGE && disturbance.link() == Link.UPLINK) {
+            listener.onUplinkOutage(state.site().index(), started);
+        }
     }
 
     boolean isEffect() {

@@ -59,12 +59,13 @@ final class DelayedSink implements HealthSink {
     }
 
     @Override
-public void addWorkPeriod(int robot, boolean onCandidate, int workingSeconds, int ageSeconds) {
-int delay = delaySeconds[robot];
-scheduler.scheduleAction(delay, () -> target.addWorkPeriod(robot, onCandidate, workingSeconds, ageSeconds + delay));
-}
+    public void addWorkPeriod(int robot, boolean onCandidate, int workingSeconds, int ageSeconds) {
+        int delay = delaySeconds[robot];
+        scheduler.scheduleAction(
+                delay, () -> target.addWorkPeriod(robot, onCandidate, workingSeconds, ageSeconds + delay));
+    }
 
-@Override
+    @Override
     public void addSums(int cohort, int metric, double numerator, double denominator) {
         scheduler.scheduleAction(meanDelaySeconds, () -> target.addSums(cohort, metric, numerator, denominator));
     }

@@ -7,6 +7,7 @@ public final class Exposure {
     private final BitSet assignedRobots = new BitSet();
     private final BitSet runningRobots = new BitSet();
     private final BitSet unreachableRobots = new BitSet();
+    private final BitSet heldRobots = new BitSet();
     private final BitSet harmedCohorts = new BitSet();
     private double harmOnsetSeconds = Double.POSITIVE_INFINITY;
     private long version;
@@ -31,11 +32,14 @@ public final class Exposure {
         return version;
     }
 
-    /** Counts those of {@code robots} that are assigned the candidate, or are reachable and still run it. */
+    /** Counts those of {@code robots} that are assigned the candidate, or are reachable and still run it, unless a hold has moved them. */
     public int countExposed(BitSet robots) {
         BitSet exposed = (BitSet) runningRobots.clone();
         exposed.andNot(unreachableRobots);
         exposed.or(assignedRobots);
+        BitSet leftRobots = (BitSet) heldRobots.clone();
+        leftRobots.andNot(runningRobots);
+        exposed.andNot(leftRobots);
         exposed.and(robots);
         return exposed.cardinality();
     }
@@ -46,6 +50,15 @@ public final class Exposure {
 
     void setAssigned(int robot, boolean assigned) {
         assignedRobots.set(robot, assigned);
+        version++;
+    }
+
+    boolean isHeld(int robot) {
+        return heldRobots.get(robot);
+    }
+
+    void setHeld(int robot, boolean held) {
+        heldRobots.set(robot, held);
         version++;
     }
 

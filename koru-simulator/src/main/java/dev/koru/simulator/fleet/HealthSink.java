@@ -28,8 +28,8 @@ public interface HealthSink {
     /** Working time from a robot's silence arrives, after the incidents of that time. */
     default void addLateWork(int robotIndex, boolean onCandidate, int workingSeconds) {}
 
-/** Dates a part of that working time: it was uninterrupted, and ended {@code ageSeconds} ago. */
-default void addWorkPeriod(int robotIndex, boolean onCandidate, int workingSeconds, int ageSeconds) {}
+    /** Dates a part of that working time: it was uninterrupted, and ended {@code ageSeconds} ago. */
+    default void addWorkPeriod(int robotIndex, boolean onCandidate, int workingSeconds, int ageSeconds) {}
 
     /**
      * Adds completions and working seconds, the sum and the number of values, or the values beyond the limit and all

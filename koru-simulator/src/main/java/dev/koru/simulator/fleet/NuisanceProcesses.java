@@ -93,6 +93,8 @@ final class NuisanceProcesses {
 
     private void startSiteOutage(double durationSeconds) {
         cutLinks(allRobots, durationSeconds);
+        robots.listener.onUplinkOutage(site.index(), true);
+        timeline.scheduleAction(durationSeconds, () -> robots.listener.onUplinkOutage(site.index(), false));
         double factor = nuisance.siteOutages().incidentFactor();
         if (factor != 1) {
             state.applyModifier(Modifier.createNuisance(allRobots, metrics.getEventMask(), factor), durationSeconds);

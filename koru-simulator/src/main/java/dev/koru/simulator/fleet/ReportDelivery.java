@@ -28,6 +28,8 @@ final class ReportDelivery {
     private final byte[] flags;
     private final @Nullable Gap[] gaps;
 
+    SiteNetworkListener siteNetwork = SiteNetworkListener.NONE;
+
     private static final class Gap {
         final List<Runnable> signals = new ArrayList<>();
         /** While this is false, the sink assumes that the robot keeps working. */
@@ -64,6 +66,7 @@ final class ReportDelivery {
             accumulateLateWork(robot, gap);
         }
         flags[robot] = (byte) current;
+        describeRobot(robot);
         sampler.changeRobot(
                 robot,
                 countSending(current) - countSending(previous),
@@ -79,12 +82,22 @@ final class ReportDelivery {
         }
     }
 
+    void describeRobot(int robot) {
+        siteNetwork.onRobotState(
+                robot,
+                hasAnyFlag(robot, ON_CANDIDATE) && !hasAnyFlag(robot, FROZEN | SHUT_DOWN),
+                hasAnyFlag(robot, WORKING));
+    }
+
     void refreshDenseFactors(int robot) {
         sampler.refreshFactors(robot, countWorking(flags[robot]) > 0);
     }
 
     void addIncident(int robot, int metric) {
         boolean onCandidate = hasAnyFlag(robot, ON_CANDIDATE);
+        if (onCandidate) {
+            siteNetwork.onCandidateIncident(robot, metric);
+        }
         if (!hasAnyFlag(robot, NOT_SENDING)) {
             sampler.countEvent(robot, metric);
         }
@@ -156,9 +169,11 @@ final class ReportDelivery {
         if (gap.defersWork && hasAnyFlag(robot, WORKING) && !hasAnyFlag(robot, FROZEN)) {
             int seconds = scheduler.getNowSeconds() - gap.updateSeconds;
             boolean onCandidate = hasAnyFlag(robot, ON_CANDIDATE);
-int endSeconds = scheduler.getNowSeconds();
-gap.signals.add(() -> sink.addWorkPeriod(robot, onCandidate, seconds, scheduler.getNowSeconds() - endSeconds));
-if (onCandidate) { gap.candidateWorkingSeconds += seconds;
+            int endSeconds = scheduler.getNowSeconds();
+            gap.signals.add(
+                    () -> sink.addWorkPeriod(robot, onCandidate, seconds, scheduler.getNowSeconds() - endSeconds));
+            if (onCandidate) {
+                gap.candidateWorkingSeconds += seconds;
             } else {
                 gap.oldModelWorkingSeconds += seconds;
             }

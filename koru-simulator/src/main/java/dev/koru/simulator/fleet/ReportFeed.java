@@ -114,6 +114,22 @@ public final class ReportFeed {
         }
     }
 
+    public void setSiteNetworkListener(SiteNetworkListener listener) {
+        delivery.siteNetwork = listener;
+    }
+
+    /** Tells the {@link SiteNetworkListener} the state of a robot, as each of its changes does. */
+    public void describeRobot(int robot) {
+        delivery.describeRobot(robot);
+    }
+
+    /** Places or releases a hold on the candidate in one cohort. */
+    public void setHeld(Cohort cohort, boolean held) {
+        for (int robot = cohort.firstRobot(); robot < cohort.getEndRobot(); robot++) {
+            agents.setHeld(robot, held);
+        }
+    }
+
     public void promoteCandidate() {
         agents.promoteCandidate();
     }

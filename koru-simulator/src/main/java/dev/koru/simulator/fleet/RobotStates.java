@@ -13,7 +13,7 @@ final class RobotStates {
 
     private final int firstRobot;
     private final Timeline timeline;
-    private final SiteListener listener;
+    final SiteListener listener;
     private final boolean[] idle;
     private final boolean[] frozen;
     private final boolean[] onCandidate;

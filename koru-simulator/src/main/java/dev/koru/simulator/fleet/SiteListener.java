@@ -25,6 +25,9 @@ public interface SiteListener {
     /** A robot that is shut down does not work either. */
     default void onShutdownChanged(long timeMillis, int robotIndex, boolean shutDown) {}
 
+    /** An outage of the site's uplink starts or ends. The site's own network works meanwhile. */
+    default void onUplinkOutage(int siteIndex, boolean started) {}
+
     /** A harmful effect starts to apply to the robot. */
     default void onHarmStarted(long timeMillis, int robotIndex) {}
 

@@ -66,6 +66,12 @@ final class VirtualAgents implements SiteListener {
         startSwitch(robot);
     }
 
+    /** A hold reaches the robot over the site's own network. */
+    void setHeld(int robot, boolean held) {
+        exposure.setHeld(robot, held);
+        startSwitch(robot);
+    }
+
     /** A known-good model needs no lease. */
     void promoteCandidate() {
         leasesExpire = false;
@@ -111,6 +117,11 @@ final class VirtualAgents implements SiteListener {
     }
 
     @Override
+    public void onUplinkOutage(int siteIndex, boolean started) {
+        delivery.siteNetwork.onUplinkOutage(siteIndex, started);
+    }
+
+    @Override
     public void onRestarted(long timeMillis, int robot) {
         delivery.addRestart(robot);
     }
@@ -146,6 +157,9 @@ final class VirtualAgents implements SiteListener {
     }
 
     private boolean needsSwitch(int robot) {
+        if (exposure.isHeld(robot)) {
+            return delivery.hasAnyFlag(robot, ON_CANDIDATE) && !delivery.hasAnyFlag(robot, SHUT_DOWN);
+        }
         boolean candidate = exposure.isAssigned(robot) && failureCounts[robot] < MAX_FAILURE_COUNT;
         return isReachable(robot) && candidate != delivery.hasAnyFlag(robot, ON_CANDIDATE);
     }

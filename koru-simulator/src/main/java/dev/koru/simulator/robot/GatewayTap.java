@@ -13,7 +13,6 @@ import dev.koru.runtime.ConnectionListener;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.Network;
 import dev.koru.runtime.NodeAddress;
-import dev.koru.runtime.Port;
 import dev.koru.runtime.Service;
 import dev.koru.testkit.ForwardingConnection;
 import java.time.Duration;
@@ -58,10 +57,10 @@ final class GatewayTap implements Network {
     }
 
     @Override
-    @SuppressWarnings("unchecked") // The port determines the message types.
+    @SuppressWarnings("unchecked") // The service determines the message types.
     public <Q extends MessageLite, R extends MessageLite> Connection<Q> connect(
             Service<Q, R> service, NodeAddress address, EventLoop eventLoop, ConnectionListener<R> listener) {
-        return service.port() == Port.ROBOT
+        return service.equals(Services.ROBOT)
                 ? (Connection<Q>)
                         new TappedConnection(address, eventLoop, (ConnectionListener<GatewayMessage>) listener)
                 : network.connect(service, address, eventLoop, listener);

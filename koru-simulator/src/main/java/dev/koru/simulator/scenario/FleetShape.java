@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param siteSizeSigma lognormal sigma of the number of cohorts per site
  * @param cohortSizeSigma lognormal sigma applied to the cohorts outside the 8 to 15 robot range
  * @param drawn whether each fleet draws its classes, their skewed shares, the two sigmas and its rate differences
+ * @param siteNodes whether every site has a site node
  */
 public record FleetShape(
         int robots,
@@ -22,7 +23,8 @@ public record FleetShape(
         double siteSizeSigma,
         double cohortSizeSigma,
         boolean drawn,
-        List<FleetLabel> labels) {
+        List<FleetLabel> labels,
+        boolean siteNodes) {
 
     public FleetShape {
         Checks.requireRange("robots", robots, 1, 2_000_000);

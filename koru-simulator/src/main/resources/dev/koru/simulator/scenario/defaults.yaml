@@ -10,6 +10,7 @@ fleet:
   tasks: [bin-pick, case-pick, tote-move, tote-sort]
   site_size_sigma: 0
   cohort_size_sigma: 0
+  site_nodes: false
   drawn: false
   labels:
     - {name: null, per: site, shares: {}}

@@ -1,0 +1,2 @@
+/** The {@code koru site} commands. */
+package dev.koru.cli.site;
