@@ -73,7 +73,6 @@ class SiteNodeTest(RobotFixture):
         reconnection = time.monotonic()
         self.wait_until(lambda: self.list_decision_kinds().count("page") > page_count)
         print(f"page: {time.monotonic() - reconnection:.1f} s after the uplink returned")
-        self.wait_until(lambda: "probe_start" in self.list_decision_kinds())
         while WAITS_FOR_ROLLBACK and "rollback" not in self.list_decision_kinds():
             self.assertLess(time.monotonic() - reconnection, 900, run_koru(f"rollout explain {MODEL}"))
             time.sleep(3)

@@ -91,6 +91,7 @@ public record ClusterStatus(
      *
      * @param name the robot id under which it is enrolled
      * @param site empty if that robot is retired or revoked, so that no robot accepts the node
+     * @param address where the robots reach it, as {@code HOST:BASE_PORT}
      * @param contactAgeMillis the time since that request
      * @param connectedRobotCount the robots that copy their events to it
      * @param watchCount the models for which it has baselines

@@ -1,5 +1,4 @@
 package dev.koru.gate.site;
-import java.util.stream.IntStream;
 
 import dev.koru.count.CountedCohort;
 import dev.koru.count.EventCounter;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Watches one model during one outage of a site's uplink, with the gate's own detectors. It runs no experiment, and an outage raises
@@ -45,10 +45,11 @@ public final class SiteDetector {
     /** The level of the other metrics is shrunk toward 1 by this many events. */
     private static final double LEVEL_PRIOR_COUNT = 3;
 
-// A quiet shift shows in this time, in the metrics that expect this many events, and lowers the level at most this far.
-private static final long QUIET_WINDOW_MILLIS = 1_800_000;
-private static final double MIN_QUIET_EXPECTED_COUNT = 8;
-private static final double MIN_LEVEL = 0.6;
+    // A quiet shift shows in this time, in the metrics that expect this many events, and lowers the level at most this
+    // far.
+    private static final long QUIET_WINDOW_MILLIS = 1_800_000;
+    private static final double MIN_QUIET_EXPECTED_COUNT = 8;
+    private static final double MIN_LEVEL = 0.6;
 
     // A rise of all metrics is harm beyond an outage in a busy shift, with one shock.
     private static final double MAX_LEVEL = 4;
@@ -157,7 +158,10 @@ private static final double MIN_LEVEL = 0.6;
         double expectedCount = computeExpectedCount(finding.scope(), finding.metric(), startMillis);
         double otherCount = LEVEL_PRIOR_COUNT;
         double otherExpectedCount = LEVEL_PRIOR_COUNT;
-        for (int metric : streamOtherMetrics(finding.metric()).toArray()) { otherCount += countEvents(context.layout.getFleetScope(), metric, startMillis, true); otherExpectedCount += computeExpectedCount(context.layout.getFleetScope(), metric, startMillis); }
+        for (int metric : streamOtherMetrics(finding.metric()).toArray()) {
+            otherCount += countEvents(context.layout.getFleetScope(), metric, startMillis, true);
+            otherExpectedCount += computeExpectedCount(context.layout.getFleetScope(), metric, startMillis);
+        }
         double shockShare = Math.min(1, MAX_SHOCK_MILLIS / (double) (context.getTimeMillis() - startMillis));
         double level = Math.max(getQuietLevel(finding.metric()), otherCount / otherExpectedCount);
         double toleratedRatio = Math.min(OUTAGE_RATIO * level, MAX_LEVEL * (1 + (SHOCK_RATIO - 1) * shockShare))
@@ -175,7 +179,8 @@ private static final double MIN_LEVEL = 0.6;
         long startMillis = Math.max(STAGE_AGE_MILLIS, context.getTimeMillis() - QUIET_WINDOW_MILLIS);
         double[] levels = streamOtherMetrics(risenMetric)
                 .filter(metric -> computeExpectedCount(site, metric, startMillis) >= MIN_QUIET_EXPECTED_COUNT)
-                .mapToDouble(metric -> countEvents(site, metric, startMillis, true) / computeExpectedCount(site, metric, startMillis))
+                .mapToDouble(metric ->
+                        countEvents(site, metric, startMillis, true) / computeExpectedCount(site, metric, startMillis))
                 .sorted()
                 .toArray();
         return levels.length < 2 ? 1 : Math.min(1, Math.max(MIN_LEVEL, levels[levels.length - 1]));

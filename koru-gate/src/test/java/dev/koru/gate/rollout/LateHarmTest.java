@@ -13,14 +13,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Site 0 loses its uplink, and its reports arrive when that returns. */
 class LateHarmTest {
-    
 
     private final SimulatedFleet fleet = new SimulatedFleet(3, 1);
 
@@ -135,7 +133,9 @@ class LateHarmTest {
         Consumer<RobotSecond> doubled = SimulatedFleet.multiplyTakeovers(2, LateHarmTest::isAtOfflineSite)
                 .andThen(SimulatedFleet.multiplyTakeovers(200, robot -> robot.robotId < 3));
         runOutage(doubled, Duration.ofHours(2));
-        runOutage(doubled.andThen(SimulatedFleet.multiplyTakeovers(3, LateHarmTest::isAtOfflineSite)), Duration.ofMinutes(10));
+        runOutage(
+                doubled.andThen(SimulatedFleet.multiplyTakeovers(3, LateHarmTest::isAtOfflineSite)),
+                Duration.ofMinutes(10));
         runOutage(doubled, Duration.ofHours(1));
         reconnect();
 
@@ -156,7 +156,9 @@ class LateHarmTest {
         assertThat(listLateRows()).isEmpty();
     }
 
-    private static boolean isAtOfflineSite(RobotSecond robot) { return robot.cohort.siteId() == 0; }
+    private static boolean isAtOfflineSite(RobotSecond robot) {
+        return robot.cohort.siteId() == 0;
+    }
 
     private void runOutage(Consumer<RobotSecond> behavior, Duration duration) {
         fleet.offline = LateHarmTest::isAtOfflineSite;

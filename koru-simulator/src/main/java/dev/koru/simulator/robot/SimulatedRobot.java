@@ -153,7 +153,10 @@ public final class SimulatedRobot {
                                     download -> host.admitDownload(download, recorder.isCanary())),
                             component -> controlProcesses.computeIfAbsent(
                                     component, absent -> createControlProcess(eventLoop, component)),
-                            config.verifier()), storage instanceof DiskStorage disk ? new SavedSiteCaches(config.gateways(), disk) : config::gateways);
+                            config.verifier()),
+                    storage instanceof DiskStorage disk
+                            ? new SavedSiteCaches(config.gateways(), disk)
+                            : config::gateways);
             boot = Optional.of(new Boot(eventLoop, agent, controlProcesses, link, tap));
             recorder.recordAgentRunning(true);
             agent.start();

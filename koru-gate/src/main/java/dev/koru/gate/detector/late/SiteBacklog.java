@@ -31,13 +31,13 @@ final class SiteBacklog {
 
     /** The incidents and their baselines, by metric and then by interval, summed from the first interval. */
     static final class Sums {
-private final double[][] counts;
-private final double[][] expectedCounts;
+        private final double[][] counts;
+        private final double[][] expectedCounts;
 
-private Sums(int metricCount, int intervalCount) {
-counts = new double[metricCount][intervalCount + 1];
-expectedCounts = new double[metricCount][intervalCount + 1];
-}
+        private Sums(int metricCount, int intervalCount) {
+            counts = new double[metricCount][intervalCount + 1];
+            expectedCounts = new double[metricCount][intervalCount + 1];
+        }
 
         double getCount(int metric, Window window) {
             return counts[metric][window.end()] - counts[metric][window.start()];
@@ -101,8 +101,7 @@ expectedCounts = new double[metricCount][intervalCount + 1];
 
     Sums sumIncidents(int scope, boolean onCandidate) {
         int metricCount = layout.getIncidentMetricCount();
-        Sums sums =
-                new Sums(metricCount, intervals.size());
+        Sums sums = new Sums(metricCount, intervals.size());
         for (int interval = 0; interval < intervals.size(); interval++) {
             for (Part part : intervals.get(interval)) {
                 if (part.onCandidate() == onCandidate && layout.isMember(part.cohort(), scope) && !isInWarmUp(part)) {
