@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Watches one model during one outage of a site's uplink, with the gate's own detectors. It runs no experiment, and an outage raises
@@ -55,6 +56,7 @@ public final class SiteDetector {
     private static final double MAX_LEVEL = 4;
     private static final double SHOCK_RATIO = 5;
     private static final long MAX_SHOCK_MILLIS = 900_000;
+    private static final long LEVEL_WINDOW_MILLIS = 300_000;
 
     // Two or three faulty robots have far more events that the distinct filter drops than harm has, and multiply those
     // that it passes.
@@ -169,8 +171,22 @@ public final class SiteDetector {
         boolean wholeSite = context.layout.getMembers(finding.scope()).length == context.layout.getCohortCount();
         double strength = Finding.computeStrength(count, toleratedRatio * expectedCount)
                 * Math.min(1, MAX_EFFECTIVE_COUNT / count);
-        boolean clear = wholeSite ? strength >= MIN_STRENGTH : strength >= MIN_PART_STRENGTH && count >= MIN_PART_COUNT;
+        boolean clear = wholeSite
+                ? strength >= MIN_STRENGTH || (!hasFaultyRobots && outlastsShock(finding))
+                : strength >= MIN_PART_STRENGTH && count >= MIN_PART_COUNT;
         return clear ? Optional.of(new Harm(metricName, count / expectedCount, false)) : Optional.empty();
+    }
+
+    /** Returns whether the metric exceeds MAX_LEVEL in two windows that one shock cannot both reach. */
+    private boolean outlastsShock(Finding finding) {
+        return LongStream.of(0, LEVEL_WINDOW_MILLIS + MAX_SHOCK_MILLIS).allMatch(ageMillis -> {
+            long endMillis = context.getTimeMillis() - ageMillis;
+            double count = countEvents(finding.scope(), finding.metric(), endMillis - LEVEL_WINDOW_MILLIS, true)
+                    - countEvents(finding.scope(), finding.metric(), endMillis, true);
+            double expectedCount = computeExpectedCount(
+                    finding.scope(), finding.metric(), context.getTimeMillis() - LEVEL_WINDOW_MILLIS);
+            return Finding.computeStrength(count, MAX_LEVEL * expectedCount) >= MIN_STRENGTH;
+        });
     }
 
     /** Returns 1, or less if every other frequent metric has shown a quiet shift. A model that has improved one metric does not lower it. */

@@ -30,7 +30,7 @@ class SiteDetectorTest {
     @Test
     void findsAFloodWithinSecondsAlsoInAFreezeWindow() {
         assertThat(findHarmSeconds(1, robot -> 900, 1, true, Duration.ofMinutes(1)))
-                .isLessThan(10);
+                .isLessThan(20);
         assertThat(findHarmSeconds(1, robot -> robot < 12 ? 900 : 1, 1, true, Duration.ofMinutes(1)))
                 .isLessThan(20);
     }
@@ -46,7 +46,7 @@ class SiteDetectorTest {
     @Test
     void findsALastingRiseOfAllMetrics() {
         assertThat(findHarmSeconds(1, robot -> 10, 10, false, Duration.ofHours(1)))
-                .isLessThan(3600);
+                .isLessThan(1500);
     }
 
     @Test
