@@ -1,4 +1,5 @@
 package dev.koru.controller.api;
+import java.util.List;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
@@ -30,9 +31,10 @@ final class RolloutPlanner {
     private final RolloutSpec spec;
     private final ModelManifest model;
     private final BitSet targets;
+private final BitSet omitted;
 
     /** Selects the target cohorts, and throws {@link ApiException} if the rollout could not start. */
-    RolloutPlanner(ControllerState state, RolloutSpec spec, boolean retry) {
+    RolloutPlanner(ControllerState state, RolloutSpec spec, boolean retry, BitSet unsupportedCohortIds) {
         this.state = state;
         this.spec = spec;
         table = state.getInventory().getTable();
@@ -64,24 +66,18 @@ final class RolloutPlanner {
         Validation.require(
                 !targets.isEmpty(),
                 "the selector matches no robots, or they already run model '" + model.getName() + "'");
-        StartValidator.checkStart(state, spec.name(), model.getDigest(), targets, retry, spec.takeOver());
+        omitted = Cohorts.intersect(targets, unsupportedCohortIds);
+targets.andNot(omitted);
+if (targets.isEmpty()) { throw ApiException.conflict("the agents of all target cohorts predate components; upgrade them first"); }
+StartValidator.checkStart(state, spec.name(), model.getDigest(), targets, retry, spec.takeOver());
     }
 
-    /** Removes {@code unsupported} from the targets, and returns a note if that changes them. */
-    Optional<String> omitUnsupportedCohorts(BitSet unsupported) {
-        BitSet omitted = Cohorts.intersect(targets, unsupported);
-        targets.andNot(omitted);
-        if (targets.isEmpty()) {
-            throw ApiException.conflict("the agents of all target cohorts predate components; upgrade them first");
-        }
-        return omitted.isEmpty()
-                ? Optional.empty()
-                : Optional.of(
-                        Cohorts.describeSet(state.getInventory(), omitted)
-                                + ", are left out, because their agents predate components. Roll the model out again after their upgrade.");
-    }
+/** Returns the note on the cohorts that are no targets because of their agents, if there are any. */
+List<String> listNotes() {
+ return omitted.isEmpty() ? List.of() : List.of(Cohorts.describeSet(state.getInventory(), omitted) + ", are left out, because their agents predate components. Roll the model out again after their upgrade.");
+}
 
-    BitSet getTargets() {
+BitSet getTargets() {
         return targets;
     }
 

@@ -186,8 +186,7 @@ final class RolloutStarter {
     private CompletableFuture<StartRollout.Builder> createRollout(
             ControllerState state, RolloutSpec spec, boolean retry, boolean reproducible, BitSet unsupportedCohortIds) {
         FreezeWindows.checkWindows(spec);
-        RolloutPlanner planner = new RolloutPlanner(state, spec, retry);
-        Optional<String> omission = planner.omitUnsupportedCohorts(unsupportedCohortIds);
+        RolloutPlanner planner = new RolloutPlanner(state, spec, retry, unsupportedCohortIds);
         heapLimit.checkStart(state, planner.getTargets().cardinality());
         long seed = spec.seed() == null ? requests.generateNumber(MAX_GENERATED_SEED) : spec.seed();
         Executor worker = requests.getBulkWorker();
@@ -209,7 +208,7 @@ final class RolloutStarter {
                                             start -> addDescription(
                                                     start,
                                                     plan,
-                                                    omission.stream().toList()),
+                                                    planner.listNotes()),
                                             worker);
                         },
                         worker);

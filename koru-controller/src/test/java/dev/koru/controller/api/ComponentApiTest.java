@@ -1,4 +1,6 @@
 package dev.koru.controller.api;
+import dev.koru.api.model.BaselineRequest;
+import dev.koru.api.fleet.Selector;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -69,7 +71,12 @@ class ComponentApiTest {
 
     @Test
     void leavesOutTheCohortsWhoseAgentsAllPredateComponents() {
-        ObservedModels.Builder all = ObservedModels.newBuilder();
+        // The checks of a start must not apply to the omitted cohorts, which have no model of "navigation".
+Cohort last = cluster.callForList(api -> api.fleet().listCohorts()).get(39);
+registerModel("n1", "navigation", false);
+registerModel("n2", "navigation", false);
+cluster.mutate((api, context) -> api.models().setBaseline(context, "n1", new BaselineRequest(List.of(), List.of(), List.of(), List.of(), List.of(new Selector.Exclusion(List.of(last.site()), List.of(last.hardwareRevision()), List.of(last.task()), List.of())), true)));
+ObservedModels.Builder all = ObservedModels.newBuilder();
         IntStream.range(0, 40)
                 .forEach(
                         cohortId -> all.addCountsBuilder().setCohortId(cohortId).setConnectedRobotCount(10));
@@ -77,11 +84,11 @@ class ComponentApiTest {
                 .addAllCounts(all.getCountsList().subList(0, 37))
                 .build();
         cluster.getEdge()
-                .setObservedModels(all.putComponentModels("grasping", upgraded).build());
+                .setObservedModels(all.putComponentModels("navigation", upgraded).build());
         cluster.runSeconds(2);
 
-        assertThat(startRollout("grip", "g2").targetCohortCount()).isEqualTo(37);
-        assertThat(cluster.call(api -> api.rollouts().getPlan("grip")).notes())
+        assertThat(startRollout("drive", "n2").targetCohortCount()).isEqualTo(37);
+        assertThat(cluster.call(api -> api.rollouts().getPlan("drive")).notes())
                 .anyMatch(note -> note.startsWith("30 robots") && note.contains("predate components"));
         assertThat(cluster.startRelease().targetCohortCount()).isEqualTo(40);
     }

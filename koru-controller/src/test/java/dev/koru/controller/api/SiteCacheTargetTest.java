@@ -1,4 +1,5 @@
 package dev.koru.controller.api;
+import java.util.BitSet;
 
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -58,7 +59,7 @@ class SiteCacheTargetTest {
                         Lineages.findCohorts(withBaseline.getLineages(), lineage -> Lineages.isKnownGood(lineage, "v1"))
                                 .stream())
                 .containsExactly(0);
-        assertThat(new RolloutPlanner(withBaseline, SPEC, false).getTargets().cardinality())
+        assertThat(new RolloutPlanner(withBaseline, SPEC, false, new BitSet()).getTargets().cardinality())
                 .isOne();
     }
 
