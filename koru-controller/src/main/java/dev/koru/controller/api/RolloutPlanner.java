@@ -1,5 +1,4 @@
 package dev.koru.controller.api;
-import java.util.List;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
@@ -22,7 +21,7 @@ import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.ModelManifest;
 import java.util.BitSet;
-import java.util.Optional;
+import java.util.List;
 
 /** Turns a specification into a rollout record. It can take seconds, so it runs on the bulk worker. */
 final class RolloutPlanner {
@@ -31,7 +30,7 @@ final class RolloutPlanner {
     private final RolloutSpec spec;
     private final ModelManifest model;
     private final BitSet targets;
-private final BitSet omitted;
+    private final BitSet omitted;
 
     /** Selects the target cohorts, and throws {@link ApiException} if the rollout could not start. */
     RolloutPlanner(ControllerState state, RolloutSpec spec, boolean retry, BitSet unsupportedCohortIds) {
@@ -67,17 +66,23 @@ private final BitSet omitted;
                 !targets.isEmpty(),
                 "the selector matches no robots, or they already run model '" + model.getName() + "'");
         omitted = Cohorts.intersect(targets, unsupportedCohortIds);
-targets.andNot(omitted);
-if (targets.isEmpty()) { throw ApiException.conflict("the agents of all target cohorts predate components; upgrade them first"); }
-StartValidator.checkStart(state, spec.name(), model.getDigest(), targets, retry, spec.takeOver());
+        targets.andNot(omitted);
+        if (targets.isEmpty()) {
+            throw ApiException.conflict("the agents of all target cohorts predate components; upgrade them first");
+        }
+        StartValidator.checkStart(state, spec.name(), model.getDigest(), targets, retry, spec.takeOver());
     }
 
-/** Returns the note on the cohorts that are no targets because of their agents, if there are any. */
-List<String> listNotes() {
- return omitted.isEmpty() ? List.of() : List.of(Cohorts.describeSet(state.getInventory(), omitted) + ", are left out, because their agents predate components. Roll the model out again after their upgrade.");
-}
+    /** Returns the note on the cohorts that are no targets because of their agents, if there are any. */
+    List<String> listNotes() {
+        return omitted.isEmpty()
+                ? List.of()
+                : List.of(
+                        Cohorts.describeSet(state.getInventory(), omitted)
+                                + ", are left out, because their agents predate components. Roll the model out again after their upgrade.");
+    }
 
-BitSet getTargets() {
+    BitSet getTargets() {
         return targets;
     }
 

@@ -204,12 +204,7 @@ final class RolloutStarter {
                                                     .getManifest()
                                                     .getDigest()));
                             return requests.startOnReplica(() -> gateRunner.prepareStart(rollout))
-                                    .thenApplyAsync(
-                                            start -> addDescription(
-                                                    start,
-                                                    plan,
-                                                    planner.listNotes()),
-                                            worker);
+                                    .thenApplyAsync(start -> addDescription(start, plan, planner.listNotes()), worker);
                         },
                         worker);
     }

@@ -53,10 +53,30 @@ public final class PartitionTracker {
 
     public List<ObservedModels> listObservedModels(String component) {
         return observedModels.values().stream()
-                .map(observed -> component.equals(Components.MAIN)
-                        ? observed
-                        : observed.getComponentModelsOrDefault(component, ObservedModels.getDefaultInstance()))
+                .map(observed -> component.equals(Components.MAIN) ? observed : selectComponent(observed, component))
                 .toList();
+    }
+
+    /** The robots whose agents predate components count as running no model of {@code component}. */
+    private static ObservedModels selectComponent(ObservedModels observed, String component) {
+        ObservedModels own = observed.getComponentModelsOrDefault(component, ObservedModels.getDefaultInstance());
+        Map<Integer, ObservedModels.Count.Builder> remainders = new TreeMap<>();
+        observed.getCountsList().forEach(count -> addRobots(remainders, count, 1));
+        own.getCountsList().forEach(count -> addRobots(remainders, count, -1));
+        ObservedModels.Builder all = own.toBuilder();
+        remainders.values().stream()
+                .filter(count -> count.getConnectedRobotCount() + count.getOfflineRobotCount() > 0)
+                .forEach(all::addCounts);
+        return all.build();
+    }
+
+    private static void addRobots(
+            Map<Integer, ObservedModels.Count.Builder> sums, ObservedModels.Count count, int sign) {
+        ObservedModels.Count.Builder sum = sums.computeIfAbsent(
+                count.getCohortId(),
+                cohortId -> ObservedModels.Count.newBuilder().setCohortId(cohortId));
+        sum.setConnectedRobotCount(sum.getConnectedRobotCount() + sign * count.getConnectedRobotCount())
+                .setOfflineRobotCount(sum.getOfflineRobotCount() + sign * count.getOfflineRobotCount());
     }
 
     /** Returns the cohorts in which every robot that has connected has an agent that predates components. */

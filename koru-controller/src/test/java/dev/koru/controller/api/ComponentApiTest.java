@@ -1,6 +1,4 @@
 package dev.koru.controller.api;
-import dev.koru.api.model.BaselineRequest;
-import dev.koru.api.fleet.Selector;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,8 +6,12 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.koru.api.fleet.Cohort;
 import dev.koru.api.fleet.ComponentQuery;
+import dev.koru.api.fleet.Selector;
+import dev.koru.api.model.BaselineRequest;
 import dev.koru.api.model.ComponentInfo;
 import dev.koru.api.model.ModelRegistration;
+import dev.koru.api.robot.RobotCounts;
+import dev.koru.api.robot.RobotCountsQuery;
 import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutApi;
 import dev.koru.api.rollout.RolloutSpec;
@@ -72,11 +74,25 @@ class ComponentApiTest {
     @Test
     void leavesOutTheCohortsWhoseAgentsAllPredateComponents() {
         // The checks of a start must not apply to the omitted cohorts, which have no model of "navigation".
-Cohort last = cluster.callForList(api -> api.fleet().listCohorts()).get(39);
-registerModel("n1", "navigation", false);
-registerModel("n2", "navigation", false);
-cluster.mutate((api, context) -> api.models().setBaseline(context, "n1", new BaselineRequest(List.of(), List.of(), List.of(), List.of(), List.of(new Selector.Exclusion(List.of(last.site()), List.of(last.hardwareRevision()), List.of(last.task()), List.of())), true)));
-ObservedModels.Builder all = ObservedModels.newBuilder();
+        Cohort last = cluster.callForList(api -> api.fleet().listCohorts()).get(39);
+        registerModel("n1", "navigation", false);
+        registerModel("n2", "navigation", false);
+        cluster.mutate((api, context) -> api.models()
+                .setBaseline(
+                        context,
+                        "n1",
+                        new BaselineRequest(
+                                List.of(),
+                                List.of(),
+                                List.of(),
+                                List.of(),
+                                List.of(new Selector.Exclusion(
+                                        List.of(last.site()),
+                                        List.of(last.hardwareRevision()),
+                                        List.of(last.task()),
+                                        List.of())),
+                                true)));
+        ObservedModels.Builder all = ObservedModels.newBuilder();
         IntStream.range(0, 40)
                 .forEach(
                         cohortId -> all.addCountsBuilder().setCohortId(cohortId).setConnectedRobotCount(10));
@@ -84,13 +100,17 @@ ObservedModels.Builder all = ObservedModels.newBuilder();
                 .addAllCounts(all.getCountsList().subList(0, 37))
                 .build();
         cluster.getEdge()
-                .setObservedModels(all.putComponentModels("navigation", upgraded).build());
+                .setObservedModels(
+                        all.putComponentModels("navigation", upgraded).build());
         cluster.runSeconds(2);
 
         assertThat(startRollout("drive", "n2").targetCohortCount()).isEqualTo(37);
         assertThat(cluster.call(api -> api.rollouts().getPlan("drive")).notes())
                 .anyMatch(note -> note.startsWith("30 robots") && note.contains("predate components"));
         assertThat(cluster.startRelease().targetCohortCount()).isEqualTo(40);
+        assertThat(cluster.callForList(api -> api.robots().countRobots(new RobotCountsQuery(null, "navigation"))))
+                .extracting(RobotCounts::neverConnectedCount)
+                .containsOnly(0);
     }
 
     @Test

@@ -1,5 +1,4 @@
 package dev.koru.controller.api;
-import java.util.BitSet;
 
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.ReleaseFile;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,7 +59,9 @@ class SiteCacheTargetTest {
                         Lineages.findCohorts(withBaseline.getLineages(), lineage -> Lineages.isKnownGood(lineage, "v1"))
                                 .stream())
                 .containsExactly(0);
-        assertThat(new RolloutPlanner(withBaseline, SPEC, false, new BitSet()).getTargets().cardinality())
+        assertThat(new RolloutPlanner(withBaseline, SPEC, false, new BitSet())
+                        .getTargets()
+                        .cardinality())
                 .isOne();
     }
 
