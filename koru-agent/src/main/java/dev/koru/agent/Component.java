@@ -197,6 +197,9 @@ final class Component {
 
         @Override
         public void onSignal(Summary.Builder signal) {
+            if (!signal.hasOrigin() && !signal.getStopped() && attributor.isOmitted(signal.getModelId())) {
+                return;
+            }
             // The main component saves and repeats the undelivered signals of all.
             listener.onSignal(signal.hasOrigin() ? signal : attributor.attributeSignal(signal.setComponent(name)));
         }

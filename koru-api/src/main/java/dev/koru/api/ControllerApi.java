@@ -1,5 +1,6 @@
 package dev.koru.api;
 
+import dev.koru.api.robot.PinApi;
 import dev.koru.api.access.AccessApi;
 import dev.koru.api.access.EnrollmentApi;
 import dev.koru.api.cluster.ClusterApi;
@@ -41,6 +42,8 @@ public interface ControllerApi {
     RobotApi robots();
 
     HoldApi holds();
+
+    PinApi pins();
 
     ClusterApi cluster();
 

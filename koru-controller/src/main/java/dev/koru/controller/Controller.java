@@ -1,5 +1,7 @@
 package dev.koru.controller;
 
+import dev.koru.controller.model.PinDriver;
+import dev.koru.controller.api.PinService;
 import dev.koru.api.ControllerApi;
 import dev.koru.api.Validation;
 import dev.koru.api.access.TokenSecrets;
@@ -196,6 +198,7 @@ public final class Controller {
         modelFiles.start(peerLoop);
         uploadTracker.start();
         new PrefetchDriver(environment, replica).start();
+        new PinDriver(environment, replica).start();
         service.listen(
                 environment.getNetwork(),
                 IntStream.range(0, CONNECTION_LOOP_COUNT)
@@ -231,6 +234,7 @@ public final class Controller {
                         new MetricService(requests, partitions),
                         new RobotService(requests, partitions, tracker),
                         new HoldService(requests),
+                        new PinService(requests),
                         new ClusterService(
                                 context,
                                 requests,

@@ -1,5 +1,7 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.wire.RobotOverrides;
+import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.ComponentAssignments;
 import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.Assignments;
@@ -24,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The files of the models that any cohort's desired state names. It downloads the listings of large releases, and deletes
+ * The files of the models that any cohort's desired state or any pin names. It downloads the listings of large releases, and deletes
  * all other files from the gateway's store. Confined to the event loop of its context.
  */
 final class AssignedFiles {
@@ -55,10 +57,10 @@ final class AssignedFiles {
         return Optional.ofNullable(filesByDigest.get(digest));
     }
 
-    void setAssignments(Assignments assignments) {
+    void setAssignments(ClusterView view) {
         Map<String, ModelManifest> manifests = new LinkedHashMap<>();
-        ComponentAssignments.streamStates(assignments)
-                .flatMap(AssignedFiles::listModels)
+        Stream.concat(ComponentAssignments.streamStates(view.assignments())
+                .flatMap(AssignedFiles::listModels), view.robotOverrides().getPinsList().stream().map(RobotOverrides.Pin::getModel))
                 .forEach(manifest -> manifests.putIfAbsent(manifest.getDigest(), manifest));
         boolean changed = !manifests.keySet().equals(modelsByDigest.keySet());
         for (Model model : List.copyOf(modelsByDigest.values())) {

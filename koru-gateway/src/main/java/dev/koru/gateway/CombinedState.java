@@ -1,5 +1,6 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.wire.RobotOverrides;
 import dev.koru.protocol.Components;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.ComponentState;
@@ -47,6 +48,12 @@ final class CombinedState {
     /** Returns {@link CohortState#EMPTY} for an unknown component. */
     CohortState getState(String component) {
         return statesByComponent.getOrDefault(component, CohortState.EMPTY);
+    }
+
+    CombinedState applyPin(RobotOverrides.Pin pin) {
+        SortedMap<String, CohortState> pinned = new TreeMap<>(statesByComponent);
+        pinned.replaceAll((component, state) -> PinnedStates.applyPin(state, component, pin));
+        return new CombinedState(pinned);
     }
 
     /** Adds the desired state that {@code conversion} gives for each component. */

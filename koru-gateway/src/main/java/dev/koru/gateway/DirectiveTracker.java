@@ -40,7 +40,7 @@ final class DirectiveTracker {
         addressListId = hello.getAddressListId();
         hasComponents = supportsComponents(hello);
         hasActivations = hello.getCapabilitiesList().contains(Capability.CAPABILITY_ACTIVATIONS);
-        sentState = view.getCombinedState(robot.cohortId(), hasComponents);
+        sentState = view.getRobotState(robot, hasComponents);
         previousState = sentState;
     }
 
@@ -54,7 +54,7 @@ final class DirectiveTracker {
 
     /** Returns the present state of the components that the agent supports. */
     CombinedState getState(FleetView view, FleetView.Placement robot) {
-        return view.getCombinedState(robot.cohortId(), hasComponents);
+        return view.getRobotState(robot, hasComponents);
     }
 
     void trackOrder(Long orderId) {

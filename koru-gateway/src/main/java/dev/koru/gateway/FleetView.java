@@ -1,5 +1,8 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.wire.RobotOverrides;
+import java.util.HashMap;
+import java.util.Map;
 import dev.koru.cluster.ClusterView;
 import dev.koru.protocol.Components;
 import dev.koru.protocol.StableIds;
@@ -46,6 +49,7 @@ final class FleetView {
     private final AddressLists addresses;
     private final CombinedStates states;
     private final Stamp statesStamp;
+    private final Map<Integer, CombinedState> pinnedStatesByRobotId = new HashMap<>();
 
     private FleetView(ClusterView clusterView, List<RevertOrder> knownOrders, @Nullable FleetView previous) {
         this.clusterView = clusterView;
@@ -75,6 +79,10 @@ final class FleetView {
         } else {
             states = new CombinedStates(clusterView.fleet(), clusterView.assignments(), orders);
             statesStamp = clusterView.stamp();
+        }
+        for (RobotOverrides.Pin pin : clusterView.robotOverrides().getPinsList()) {
+            int cohortId = clusterView.fleet().getRobotCohortIds(pin.getRobotId());
+            pinnedStatesByRobotId.put(pin.getRobotId(), states.getState(cohortId, true).applyPin(pin));
         }
     }
 
@@ -206,6 +214,12 @@ final class FleetView {
     /** Without {@code allComponents}, the result has only "main". */
     CombinedState getCombinedState(int cohortId, boolean allComponents) {
         return states.getState(cohortId, allComponents);
+    }
+
+    /** An agent without components ignores {@code DesiredState.pinned} too, so it gets no pin. */
+    CombinedState getRobotState(Placement robot, boolean allComponents) {
+        CombinedState pinned = allComponents && !pinnedStatesByRobotId.isEmpty() ? pinnedStatesByRobotId.get(robot.robotId()) : null;
+        return pinned == null ? getCombinedState(robot.cohortId(), allComponents) : pinned;
     }
 
     boolean hasComponent(String component) {

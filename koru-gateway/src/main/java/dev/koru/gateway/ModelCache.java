@@ -72,7 +72,7 @@ final class ModelCache implements ModelServer.Policy {
     void applyView(FleetView next) {
         eventLoop.execute(() -> {
             view = next;
-            files.setAssignments(next.getClusterView().assignments());
+            files.setAssignments(next.getClusterView());
         });
     }
 

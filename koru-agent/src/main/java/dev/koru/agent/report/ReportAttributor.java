@@ -35,6 +35,11 @@ public final class ReportAttributor {
     /** False while the candidate is that of the previous agent, whose rollout may have been promoted. */
     private boolean candidateUnpromoted;
 
+    private boolean pinned;
+
+    /** The last pinned model, whose reports can follow the end of its pin. It is 0 once a rollout has assigned it. */
+    private long pinnedModelId;
+
     public ReportAttributor(long modelId) {
         runningSource = ReportSource.ofModel(modelId);
     }
@@ -46,6 +51,13 @@ public final class ReportAttributor {
     }
 
     public void applyDesiredState(DesiredState desired) {
+        pinned = desired.getPinned();
+        long assignedModelId = ModelDigests.toModelId(desired.getCandidate().getDigest());
+        if (pinned && desired.hasCandidate()) {
+            pinnedModelId = assignedModelId;
+        } else if (pinnedModelId == assignedModelId || pinnedModelId == ModelDigests.toModelId(desired.getKnownGood().getDigest())) {
+            pinnedModelId = 0;
+        }
         if (desired.getCandidateUnpromoted()) {
             candidateModelId = ModelDigests.toModelId(desired.getCandidate().getDigest());
             candidateRolloutId = desired.getRolloutId();
@@ -107,11 +119,19 @@ public final class ReportAttributor {
                 : signal;
     }
 
+    /** Returns whether the gate must omit what happens on the model, because of a pin. */
+    public boolean isOmitted(long modelId) {
+        return pinned || (modelId != 0 && modelId == pinnedModelId);
+    }
+
     private boolean isCandidate(String digest) {
         return !digest.isEmpty() && ModelDigests.toModelId(digest) == candidateModelId;
     }
 
     private ReportSource createSource(long modelId) {
+        if (isOmitted(modelId)) {
+            return new ReportSource(modelId, Attribution.newBuilder().setAmbiguous(true).build());
+        }
         return candidateUnpromoted && modelId == candidateModelId
                 ? new ReportSource(
                         modelId,
@@ -122,6 +142,9 @@ public final class ReportAttributor {
     }
 
     private ReportSource createAmbiguousSource(long modelId) {
+        if (pinned) {
+            return createSource(modelId);
+        }
         return new ReportSource(
                 modelId,
                 Attribution.newBuilder()

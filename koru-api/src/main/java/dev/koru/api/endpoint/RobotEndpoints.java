@@ -1,5 +1,8 @@
 package dev.koru.api.endpoint;
 
+import dev.koru.api.robot.UnpinRequest;
+import dev.koru.api.robot.PinRequest;
+import dev.koru.api.robot.Pin;
 import static dev.koru.api.access.Role.OPERATOR;
 import static dev.koru.api.access.Role.VIEWER;
 import static dev.koru.api.endpoint.Endpoint.Kind.ACTION;
@@ -46,6 +49,9 @@ public final class RobotEndpoints {
             ReleaseRequest.class,
             HoldList.class,
             "Return held robots to their model");
+    public static final Endpoint<NoParameters, ItemList<Pin>> LIST_PINS = Endpoint.ofList(READ, "/pins", VIEWER, NoParameters.class, Pin.class, "List the pinned robots");
+    public static final Endpoint<PinRequest, ItemList<Pin>> PIN_ROBOT = Endpoint.ofList(ACTION, "/pins", OPERATOR, PinRequest.class, Pin.class, "Run a model on one robot, and list the pins");
+    public static final Endpoint<UnpinRequest, ItemList<Pin>> UNPIN_ROBOT = Endpoint.ofList(ACTION, "/pins/remove", OPERATOR, UnpinRequest.class, Pin.class, "End a robot's pin, and list the others");
 
     private RobotEndpoints() {}
 }

@@ -30,14 +30,14 @@ import picocli.CommandLine.Parameters;
 /** The {@code koru robot} command group. */
 @Command(
         name = "robot",
-        description = "Show what robots run and why one is stuck, and release holds.",
+        description = "Show what robots run and why one is stuck, release holds, and pin robots.",
         subcommands = {
             RobotCommand.Summary.class,
             RobotCommand.ListRobots.class,
             RobotCommand.Timeline.class,
             RobotCommand.Worst.class,
             HoldCommands.ListHolds.class,
-            HoldCommands.Release.class
+            HoldCommands.Release.class, PinCommands.PinRobot.class, PinCommands.UnpinRobot.class, PinCommands.ListPins.class
         })
 public final class RobotCommand {
     private static String formatRobots(List<LiveRobot> robots) {

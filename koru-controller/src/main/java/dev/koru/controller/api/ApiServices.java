@@ -1,5 +1,6 @@
 package dev.koru.controller.api;
 
+import dev.koru.api.robot.PinApi;
 import dev.koru.api.ControllerApi;
 import dev.koru.api.access.AccessApi;
 import dev.koru.api.access.EnrollmentApi;
@@ -27,7 +28,7 @@ public record ApiServices(
         ReportApi reports,
         MetricApi metrics,
         RobotApi robots,
-        HoldApi holds,
+        HoldApi holds, PinApi pins,
         ClusterApi cluster,
         AccessApi access,
         EnrollmentApi enrollment,

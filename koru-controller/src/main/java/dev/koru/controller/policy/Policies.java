@@ -28,6 +28,7 @@ public final class Policies {
             Command.BodyCase.START_ROLLOUT,
             Command.BodyCase.CHANGE_ROLLOUT,
             Command.BodyCase.STEP_ROLLOUT,
+            Command.BodyCase.CHANGE_PINS,
             Command.BodyCase.REGISTER_MODEL,
             Command.BodyCase.SET_BASELINE);
 

@@ -1,5 +1,6 @@
 package dev.koru.controller.policy;
 
+import dev.koru.controller.proto.PinRecord;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.koru.api.ApiException;
@@ -52,6 +53,9 @@ final class RolloutRules {
             checkBaseline(state, command);
             checkBaselineOfMovedRobots(state, command);
         }
+        if (command.getChangePins().hasAdded()) {
+            checkPin(state, command.getChangePins().getAdded());
+        }
         if (command.getOperation().getAction().equals("rollout.override")) {
             require(AccessControl.mayOverride(state, token), "an override needs a token in override_tokens");
         }
@@ -72,6 +76,18 @@ final class RolloutRules {
         checkStart(state.getInventory().getTable(), rollout);
         checkConcurrentFirstStages(state, rollout);
         return violations;
+    }
+
+    /** A pin is not gated, so many of them would be a rollout without stages. */
+    private void checkPin(ControllerState state, PinRecord added) {
+        int maxCount = Math.max(1, Cohorts.countRobots(state.getInventory(), Cohorts.findOccupied(state.getInventory())) / 100);
+        require(
+                AccessControl.mayOverride(state, token)
+                        || state.getPinsList().stream()
+                                        .filter(pin -> pin.getDigest().equals(added.getDigest()) && pin.getRobotId() != added.getRobotId())
+                                        .count()
+                                < maxCount,
+                "more than " + maxCount + " pins of one model need a token in override_tokens");
     }
 
     /** A baseline is not gated, so after a recall or a restore it would put any model on the fleet at once. */

@@ -1,5 +1,6 @@
 package dev.koru.controller.policy;
 
+import dev.koru.controller.proto.PinRecord;
 import dev.koru.api.ApiException;
 import dev.koru.api.fleet.Selector;
 import dev.koru.controller.proto.ChangeAccess;
@@ -137,6 +138,8 @@ final class TokenScope {
                                 command.getChangePrefetches().getCancelled().getCohortIdsList())));
             case RELEASE_HOLDS ->
                 Optional.of(Cohorts.toSet(command.getReleaseHolds().getCohortIdsList()));
+            case CHANGE_PINS ->
+                Optional.of(Cohorts.toSet((command.getChangePins().hasAdded() ? List.of(command.getChangePins().getAdded()) : command.getChangePins().getRemovedList()).stream().mapToInt(PinRecord::getCohortId)));
             case SET_BASELINE ->
                 Optional.of(Cohorts.toSet(command.getSetBaseline().getCohortIdsList()));
             case START_ROLLOUT ->

@@ -1,5 +1,6 @@
 package dev.koru.controller.service;
 
+import dev.koru.controller.state.Pins;
 import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.ComponentAssignments;
 import dev.koru.controller.proto.ControllerState;
@@ -47,7 +48,7 @@ final class ViewBuilder {
                 && state.getPrefetchesList().equals(previousState.getPrefetchesList())
                 && ((state.getPrefetchesCount() == 0 && state.getOtherComponentsCount() == 0)
                         || state.getModelsList().equals(previousState.getModelsList()));
-        boolean sameReleases = ReportedHolds.hasSameReleases(previousState, state);
+        boolean sameOverrides = ReportedHolds.hasSameReleases(previousState, state) && state.getPinsList().equals(previousState.getPinsList());
         previousState = state;
         view = new ClusterView(
                 state.getStamp(),
@@ -59,9 +60,9 @@ final class ViewBuilder {
                 RecoveryControl.describeRevocations(state),
                 sameInventory ? view.retiredRobots() : listRetiredRobots(state.getInventory()),
                 sameInventory ? view.recentMoves() : MoveHistory.listRecentMoves(state),
-                sameReleases
+                sameOverrides
                         ? view.robotOverrides()
-                        : ReportedHolds.listReleases(state).build());
+                        : ReportedHolds.listReleases(state).addAllPins(Pins.describePins(state)).build());
         return view;
     }
 

@@ -86,7 +86,7 @@ public final class Commands {
         transaction.forEachComponent(scoped -> RevokedFallbacks.removeFromState(state.getSettings(), scoped));
         RequirementControl.rollBackDependents(transaction);
         AuditLog.appendRecord(transaction.getState(), command);
-        return HoldControl.removeObsoleteHolds(state, transaction.getState().build());
+        return Pins.removeInvalidPins(state, HoldControl.removeObsoleteHolds(state, transaction.getState().build()));
     }
 
     private static void applyBody(Transaction transaction, Command command) {
@@ -141,6 +141,7 @@ public final class Commands {
                         scoped -> ReportedPromotions.recordReports(scoped.getState(), command.getRecordPromotions()));
             case RECORD_HOLDS -> HoldRecorder.recordHolds(transaction, command.getRecordHolds());
             case RELEASE_HOLDS -> HoldControl.releaseForOperator(transaction, command.getReleaseHolds());
+            case CHANGE_PINS -> Pins.changePins(transaction, command.getChangePins());
             case BODY_NOT_SET -> {}
         }
     }

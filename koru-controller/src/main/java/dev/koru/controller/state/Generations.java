@@ -70,7 +70,7 @@ public final class Generations {
         ControllerState.Builder state = transaction.getState();
         state.setStamp(createFirstStamp(generation))
                 .clearStagedFragments()
-                .clearSiteHolds()
+                .clearSiteHolds().clearPins()
                 .clearAnnouncedModels();
         RecoveryControl.recordRecoveredStamp(state, last);
         transaction.forEachComponent(Generations::endActiveRollouts);

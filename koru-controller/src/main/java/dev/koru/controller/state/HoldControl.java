@@ -96,7 +96,7 @@ final class HoldControl {
     }
 
     /** Every change of a rollout's members saves a decision, which most steps of the gate do not. */
-    private static boolean hasSameAssignments(ControllerState before, ControllerState state) {
+    static boolean hasSameAssignments(ControllerState before, ControllerState state) {
         return before.getDecisionsCount() == state.getDecisionsCount()
                 && before.getLineages().equals(state.getLineages())
                 && before.getOtherComponentsMap().equals(state.getOtherComponentsMap())

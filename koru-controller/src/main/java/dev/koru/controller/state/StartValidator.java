@@ -63,7 +63,7 @@ public final class StartValidator {
                 state.getLineages(), lineage -> lineage.getRevokedDigestsList().contains(digest));
     }
 
-    private static void checkKnownGoodModels(ControllerStateOrBuilder state, BitSet targets) {
+    static void checkKnownGoodModels(ControllerStateOrBuilder state, BitSet targets) {
         int[] cohortIds = targets.stream()
                 .filter(cohortId -> Lineages.findKnownGood(Lineages.getLineage(state.getLineages(), cohortId))
                         .isEmpty())
@@ -83,7 +83,7 @@ public final class StartValidator {
     }
 
     /** Finds the rollout whose rollback of the model no later promotion has superseded. */
-    private static Optional<RolloutRecord> findRejectingRollout(
+    static Optional<RolloutRecord> findRejectingRollout(
             ControllerStateOrBuilder state, String digest, BitSet targets) {
         BitSet revokedTargets = Cohorts.intersect(findRevokingCohorts(state, digest), targets);
         return Rollouts.findLatest(state, digest)

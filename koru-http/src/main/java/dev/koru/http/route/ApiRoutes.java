@@ -35,7 +35,7 @@ public final class ApiRoutes {
         RolloutRoutes.bindEndpoints(router, controller.rollouts());
         ReportRoutes.bindEndpoints(router, controller.reports(), uploads);
         MetricRoutes.bindEndpoints(router, controller.metrics());
-        RobotRoutes.bindEndpoints(router, controller.robots(), controller.holds());
+        RobotRoutes.bindEndpoints(router, controller.robots(), controller.holds(), controller.pins());
         ClusterRoutes.bindEndpoints(router, controller.cluster());
         AccessRoutes.bindEndpoints(router, controller.access(), controller.enrollment());
         PolicyRoutes.bindEndpoints(router, controller.policy());

@@ -1,5 +1,6 @@
 package dev.koru.simulator.deterministic;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import dev.koru.agent.fencing.SignatureVerifier;
 import dev.koru.protocol.Components;
@@ -36,6 +37,7 @@ final class VirtualRobot implements RobotHost {
     private int diskFaultCount;
     private boolean startedOnFaultyDisk;
     private boolean reporting = true;
+    private @Nullable VirtualModel floodingModel;
 
     VirtualRobot(Simulation simulation, String name, List<NodeAddress> gateways, Map<Long, Integer> takeoverIntervals) {
         this(simulation, name, gateways, takeoverIntervals, SharedCredentials.VERIFIER);
@@ -117,6 +119,11 @@ final class VirtualRobot implements RobotHost {
         pendingComponents = components;
     }
 
+    /** Makes each report on {@code model} have a takeover. */
+    void setFloodingModel(@Nullable VirtualModel model) {
+        floodingModel = model;
+    }
+
     void stopReporting() {
         reporting = false;
     }
@@ -165,6 +172,9 @@ final class VirtualRobot implements RobotHost {
                 Integer intervalSeconds = takeoverIntervals.get(modelId);
                 takeoverCount +=
                         intervalSeconds != null && simulation.getRandom().nextInt(intervalSeconds) == 0 ? 1 : 0;
+            }
+            if (floodingModel != null && isRunning(floodingModel.getDigest())) {
+                takeoverCount = 1;
             }
             robot.submitReport(new HealthReport(
                     1000, true, 0, 0, takeoverCount, 0, simulation.getRandom().nextInt(3)));
