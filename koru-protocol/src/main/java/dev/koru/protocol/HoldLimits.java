@@ -44,6 +44,7 @@ public final class HoldLimits {
                         hold.getSource() == Hold.Source.UNRECOGNIZED
                                 ? Hold.Source.SOURCE_LOCAL_GUARD
                                 : hold.getSource())
+                .setFlooded(hold.getFlooded())
                 .setMetric(removeControlCharacters(hold.getMetric()))
                 .setReason(removeControlCharacters(hold.getReason()))
                 .build();

@@ -22,6 +22,7 @@ public final class GuardWindow {
     private long lastEventMillis = NEVER;
     private long lastIncidentMillis = NEVER;
     private int burstReportCount;
+    private boolean flooded;
 
     public GuardWindow(LocalGuard guard) {
         this.guard = guard;
@@ -32,7 +33,8 @@ public final class GuardWindow {
         if (!hasEvents(report)) {
             return false;
         }
-        boolean incident = endMillis - lastEventMillis >= Debounce.MAX_MILLIS
+        flooded = endMillis - lastEventMillis < Debounce.MAX_MILLIS;
+        boolean incident = !flooded
                 || (++burstReportCount >= FLOOD_REPORT_COUNT
                         && endMillis - lastIncidentMillis >= HoldLimits.MIN_INCIDENT_GAP_MILLIS);
         lastEventMillis = Math.max(lastEventMillis, endMillis);
@@ -49,6 +51,11 @@ public final class GuardWindow {
             incidentTimesMillis.poll();
         }
         return incidentTimesMillis.size() == guard.getCount();
+    }
+
+    /** Returns whether the last report with events has continued a burst. */
+    boolean isFlooded() {
+        return flooded;
     }
 
     LocalGuard getGuard() {

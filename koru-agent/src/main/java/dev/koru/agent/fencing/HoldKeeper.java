@@ -143,6 +143,7 @@ final class HoldKeeper {
                         .setDigest(guard.getDigest())
                         .setSource(Hold.Source.SOURCE_LOCAL_GUARD)
                         .setMetric(guard.getMetric())
+                        .setFlooded(getWindow(guard).isFlooded())
                         .setReason("a local guard counted %d %s of %s within %d s"
                                 .formatted(
                                         guard.getCount(),

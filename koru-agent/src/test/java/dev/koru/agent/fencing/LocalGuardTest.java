@@ -33,6 +33,7 @@ class LocalGuardTest extends SingleRobotFixture {
         robot.waitForModel(MODEL_A, 1);
         assertThat(robot.agent.getStatus().getCause())
                 .isEqualTo("a local guard counted 2 incidents of collision_count within 600 s");
+        assertThat(robot.agent.listHolds()).allMatch(Hold::getFlooded);
         robot.submitReports(COLLISION, 100);
         assertThat(robot.agent.listHolds()).extracting(Hold::getDigest).containsExactly(MODEL_B.getDigest());
     }
@@ -48,7 +49,7 @@ class LocalGuardTest extends SingleRobotFixture {
         robot.submitReports(COLLISION, gapSeconds - 1);
         robot.submitReports(takeover, 1);
 
-        assertThat(robot.agent.listHolds()).hasSize(expectedHoldCount);
+        assertThat(robot.agent.listHolds()).hasSize(expectedHoldCount).noneMatch(Hold::getFlooded);
     }
 
     @Test

@@ -48,6 +48,10 @@ final class RolloutGate implements AutoCloseable {
     private long rebuildMillis;
     private ByteString plan = ByteString.EMPTY;
     private boolean copiesChecked;
+
+    /** The state whose holds the gate has. */
+    private ControllerState holdState = ControllerState.getDefaultInstance();
+
     /** The partitions of the rollout's cohorts, or empty until they are needed. No other partition can hold it. */
     private Set<Integer> partitionIds = Set.of();
 
@@ -137,6 +141,7 @@ final class RolloutGate implements AutoCloseable {
                 gate = createGate();
                 restoreGate(gate, SavedRollouts.describeRollout(state, rollout));
             }
+            updateHolds(gate);
             return Optional.of(call.apply(gate));
         } catch (RuntimeException e) {
             LOG.error("The gate of rollout {} failed, and restarts from its saved state", rollout.getName(), e);
@@ -188,12 +193,21 @@ final class RolloutGate implements AutoCloseable {
 
     private Gate createGate() {
         plan = rollout.getGatePlan();
+        holdState = ControllerState.getDefaultInstance();
         Gate created = new Gate(
                 StoredFormat.parseMessage("gate plan", GatePlan.parser(), rollout.getGatePlan()),
                 inputs.counts().getCounts(rollout.getModel().getComponent()),
                 inputs.clock().getTimeMillis());
         created.setAdvanceListener(inputs.delegation()::beginStageStart);
         return created;
+    }
+
+    private void updateHolds(Gate open) {
+        if (!state.getSiteHoldsList().equals(holdState.getSiteHoldsList())
+                || state.getInventory().getRevision() != holdState.getInventory().getRevision()) {
+            open.setHolds(CohortHolds.listHolds(state, rollout.getModel().getDigest()));
+        }
+        holdState = state;
     }
 
     private SavedRollout restoreGate(Gate open, SavedRollout saved) {

@@ -1,5 +1,6 @@
 package dev.koru.controller.state;
 
+import dev.koru.controller.proto.ReleaseHolds;
 import dev.koru.api.ApiException;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
@@ -41,6 +42,13 @@ final class GateStepControl {
             }
             if (command.getJoinedCohortIdsCount() > 0) {
                 WatchCopies.addCopies(rollout, command.getJoinedCohortIdsList());
+            }
+            if (step.getReleasedHoldCohortIdsCount() > 0) {
+                HoldControl.releaseHolds(state, ReleaseHolds.newBuilder()
+                        .setDigest(rollout.getModel().getDigest())
+                        .addAllCohortIds(step.getReleasedHoldCohortIdsList())
+                        .setLastSequence(command.getLastHoldSequence())
+                        .build());
             }
             applyAssignments(transaction, index, rollout, step);
             RolloutReconciler.reconcileRollouts(transaction);

@@ -1,5 +1,6 @@
 package dev.koru.gate.offline;
 
+import dev.koru.gate.state.CohortHold;
 import dev.koru.count.CountedCohort;
 import dev.koru.count.CriticalMetrics;
 import dev.koru.count.EventCounter;
@@ -49,6 +50,7 @@ public final class OfflineGate {
     private FleetHistory importedHistory = FleetHistory.EMPTY;
     private Conditions conditions = new Conditions(0, true, false, false, Set.of());
     private RandomGenerator random = new SplittableRandom(0);
+    private List<CohortHold> holds = List.of();
     private long publishedVersion;
 
     /**
@@ -194,6 +196,12 @@ public final class OfflineGate {
         restoreGate();
     }
 
+    /** Replaces the holds that robots have reported. A step that releases a cohort removes its entry. */
+    public void setHolds(List<CohortHold> newHolds) {
+        holds = List.copyOf(newHolds);
+        getGate().setHolds(holds);
+    }
+
     public Conditions getConditions() {
         return conditions;
     }
@@ -280,6 +288,10 @@ public final class OfflineGate {
 
     private void saveStep(GateStep step) {
         rollout.applyStep(step);
+        if (step.getReleasedHoldCohortIdsCount() > 0) {
+            Set<Integer> releasedIds = Set.copyOf(step.getReleasedHoldCohortIdsList());
+            holds = holds.stream().filter(hold -> !releasedIds.contains(hold.cohortId())).toList();
+        }
         if (step.getRollbacksList().stream().anyMatch(rollback -> !rollback.getUndecided())) {
             setRollbackUnacknowledged(true);
         }
@@ -298,6 +310,7 @@ public final class OfflineGate {
     }
 
     private void restoreGate() {
+        getGate().setHolds(holds);
         getGate().restore(rollout.getSaved(), counts.getTimeMillis());
         configureCriticalMetrics();
     }

@@ -1,5 +1,6 @@
 package dev.koru.gate.rollout;
 
+import dev.koru.gate.scheduler.HoldResponse;
 import dev.koru.gate.detector.CriticalEvents;
 import dev.koru.gate.detector.DetectorSet;
 import dev.koru.gate.detector.incident.CusumDetector;
@@ -53,6 +54,7 @@ final class DecisionPolicy {
     private final GrossHarmConfirmation grossHarm;
     private final CanaryConfirmation canaryHarm;
     private final LateHarmResponse lateHarm;
+    private final HoldResponse holdResponse;
     private final Stages stages;
     private final StageTests stageTests;
     private Runnable advanceListener = () -> {};
@@ -73,6 +75,7 @@ final class DecisionPolicy {
         canaryHarm = new CanaryConfirmation(context, scheduler, evidence);
         lateHarm = new LateHarmResponse(context, detectorSet.lateHarmDetector, scheduler);
         stages = new Stages(context, scheduler);
+        holdResponse = new HoldResponse(context, scheduler);
         stageTests = new StageTests(context, scheduler);
     }
 
@@ -82,6 +85,7 @@ final class DecisionPolicy {
 
     /** Must be called after the assignments and the probes have been restored. */
     void restore(Set<String> changedKeys) {
+        holdResponse.restore(changedKeys);
         grossHarm.restore();
         canaryHarm.restore();
         anomalyFilter.restore(changedKeys);
@@ -108,11 +112,13 @@ final class DecisionPolicy {
         if (conditions.isDataFresh() && !decision.isFinal()) {
             adoptSavedStage(saved);
             scheduler.advanceProbes(decision);
+            holdResponse.runDueChecks(decision);
             if (!decision.isFinal()) {
                 advanceStage(decision);
             }
         } else if (!decision.isFinal()) {
             scheduler.advanceProbes(decision);
+            holdResponse.runDueChecks(decision);
         }
         scheduler.recordRollbacks(decision);
         return decision.buildStep(saved.stepCount());
@@ -157,7 +163,7 @@ final class DecisionPolicy {
     }
 
     List<GateHold> listHolds(Conditions conditions) {
-        List<GateHold> holds = new ArrayList<>(lateHarm.listHolds());
+        List<GateHold> holds = new ArrayList<>(listWatchHolds());
         holds.addAll(new Holds(context).listHolds(conditions, detectorSet, scheduler, anomalyFilter, stages));
         holds.sort(Comparator.comparing(GateHold::getKind));
         return holds;
@@ -165,6 +171,13 @@ final class DecisionPolicy {
 
     LateHarmResponse getLateHarm() {
         return lateHarm;
+    }
+
+    /** Returns the entries that also apply after the promotion. */
+    List<GateHold> listWatchHolds() {
+        List<GateHold> holds = new ArrayList<>(lateHarm.listHolds());
+        holds.addAll(holdResponse.listHolds());
+        return holds;
     }
 
     private void actOnFindings(Decision decision) {

@@ -1,5 +1,6 @@
 package dev.koru.gate.rollout;
 
+import dev.koru.gate.state.CohortHold;
 import dev.koru.count.FleetCounts;
 import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.detector.CriticalEvents;
@@ -101,6 +102,11 @@ public final class Gate implements AutoCloseable {
         detectorSet.criticalEvents.forEach(events -> events.restore(changedKeys));
     }
 
+    /** Replaces the saved holds of robots on the candidate. A step's {@code released_hold_cohort_ids} ends those that it has seen. */
+    public void setHolds(List<CohortHold> holds) {
+        context.robotHolds.setHolds(holds);
+    }
+
     /** Runs the tests that are due, as a follower. Call it about every 50 ms. */
     public void observe(long nowMillis) {
         policy.recordFollowerTick(nowMillis);
@@ -187,10 +193,10 @@ public final class Gate implements AutoCloseable {
         return Decision.readNotices(context.records).getShadowRollback();
     }
 
-    /** Returns why the stage has not passed, most serious first; in the watch, only late harm. Cheaper than {@link #explain}. */
+    /** Returns why the stage has not passed, most serious first; in the watch, only late harm and robots' holds. Cheaper than {@link #explain}. */
     public List<GateHold> listHolds(long nowMillis, Conditions conditions) {
         counts.advanceTime(nowMillis);
-        return saved.promoted() ? policy.getLateHarm().listHolds() : policy.listHolds(conditions);
+        return saved.promoted() ? policy.listWatchHolds() : policy.listHolds(conditions);
     }
 
     public Explanation explain(long nowMillis, Conditions conditions) {

@@ -191,15 +191,16 @@ final class RandomizedReturns {
         } else {
             floodedCohorts.clear(period.cohort);
             siteWeights.addCounts(
-                    period.cohort,
-                    new ArmCounts(period.bet.getEventCount(), period.getExpectedCount()),
-                    probe.estimateRatio());
-            floodScore -= period.getExpectedCount() > 0
+                    period.cohort, new ArmCounts(period.bet.getEventCount(), period.getExpectedCount()), probe.estimateRatio());
+            // Robots that the return has made hold had their events before the counting began. The exact test cannot use
+            // them, because no guard runs on the old model, but the remaining robots must not refute the harm.
+            int heldCount = oldModel.hasFaultyRobots(period.cohort) ? 0 : context.robotHolds.countRobots(period.cohort);
+            floodScore -= heldCount == 0 && period.getExpectedCount() > 0
                             && (period.bet.getEventCount() == 0
                                     || !state.getSequential().getStartedByFlood())
                     ? 1
                     : 0;
-            state.setCandidateObservedCount(state.getCandidateObservedCount() + period.bet.getEventCount())
+            state.setCandidateObservedCount(state.getCandidateObservedCount() + period.bet.getEventCount() + heldCount)
                     .setCandidateExpectedCount(state.getCandidateExpectedCount() + period.getExpectedCount());
         }
         boolean testedFlood = probe.testsFlood();

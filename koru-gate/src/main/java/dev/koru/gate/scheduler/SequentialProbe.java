@@ -139,6 +139,25 @@ final class SequentialProbe extends Probe implements IncidentProbe {
         return context.findProbe(cohort).orElse(null) == this;
     }
 
+    /** Returns whether all cohorts have been on the old model since the start, and no flood is known. */
+    boolean awaitsFirstReturn() {
+        return state.getPeriodMillis() == 0
+                && state.getFloodRate() == 0
+                && !record.getStartedByFlood()
+                && !state.hasSurge()
+                && streamCohorts().allMatch(cohort -> context.assignments.getMillisSinceSwitch(cohort) >= context.getTimeMillis() - state.getStartMillis()
+                        && !context.assignments.isOnCandidate(cohort));
+    }
+
+    /** Continues as if a flood of {@code rate} events per second had started the probe. */
+    void adoptFlood(double rate) {
+        record.setStartedByFlood(true).setFloodScore(RandomizedReturns.START_FLOOD_SCORE);
+        if (!context.layout.isPooled(state.getScope())) {
+            state.setFloodRate(rate);
+        }
+        saveState();
+    }
+
     void returnCohort(int cohort) {
         exposedCohorts.set(cohort);
         context.assignments.setProbeArm(cohort, Assignments.Arm.CANDIDATE);

@@ -247,6 +247,11 @@ public final class Assignments {
         clearArms(cohort);
     }
 
+    /** Returns whether the next step changes the arm of {@code cohort}. */
+    public boolean hasUnsavedArm(int cohort) {
+        return states[cohort].getArm() != states[cohort].savedArm;
+    }
+
     public boolean hasChanges() {
         return !changedCohorts.isEmpty();
     }
@@ -254,7 +259,7 @@ public final class Assignments {
     /** Adds the changes of arms to {@code step}, and writes the changed records. */
     public void moveChanges(GateStep.Builder step) {
         changedCohorts.stream()
-                .filter(cohort -> states[cohort].getArm() != states[cohort].savedArm)
+                .filter(this::hasUnsavedArm)
                 .forEach(cohort -> {
                     states[cohort].savedArm = states[cohort].getArm();
                     switch (states[cohort].savedArm) {

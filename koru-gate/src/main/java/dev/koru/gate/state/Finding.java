@@ -22,6 +22,8 @@ public record Finding(
     private static final String FLOOD_NOTE =
             "Many robots have events without a pause, and the debounce drops nearly all of them.";
 
+    private static final String HOLD_NOTE = "Robots have held themselves off the candidate because of this metric.";
+    private static final String UNSPECIFIC_HOLD_NOTE = "Robots have been held off the candidate, for no single metric.";
     private static final String STOPS_NOTE = "Most robots have shut down or restarted on the candidate.";
     private static final String MILD_RISE_NOTE = "The rise is small, but it has lasted.";
     private static final String ODDS_NOTE = "The latest events on the candidate point to a large rise.";
@@ -50,6 +52,11 @@ public record Finding(
     /** Returns an anomaly of robots that have stopped. No count of incidents shows them. */
     public static Finding ofStops(int scope, int metric, double observedCount, double expectedCount) {
         return new Finding(Evidence.Rule.RULE_DETECTOR, scope, metric, observedCount, expectedCount, null, STOPS_NOTE);
+    }
+
+    /** Returns the anomaly of robots' holds. {@code ratio} is assumed, because the gate may have none of their events. */
+    public static Finding ofHold(int scope, int metric, boolean allMetrics, double ratio) {
+        return new Finding(Evidence.Rule.RULE_DETECTOR, scope, metric, ratio, 1, null, allMetrics ? UNSPECIFIC_HOLD_NOTE : HOLD_NOTE);
     }
 
     /** Returns an anomaly of the {@code MildRiseDetector}. */
@@ -91,11 +98,15 @@ public record Finding(
 
     /** Returns whether the {@code PosteriorDetector} found it. It repeats an anomaly for as long as the odds remain high. */
     public boolean hasOdds() {
-        return note.equals(ODDS_NOTE) || concernsAllMetrics();
+        return note.equals(ODDS_NOTE) || note.equals(ALL_METRICS_NOTE);
     }
 
     public boolean concernsAllMetrics() {
-        return note.equals(ALL_METRICS_NOTE);
+        return note.equals(ALL_METRICS_NOTE) || note.equals(UNSPECIFIC_HOLD_NOTE);
+    }
+
+    public boolean concernsHolds() {
+        return note.equals(HOLD_NOTE) || note.equals(UNSPECIFIC_HOLD_NOTE);
     }
 
     public boolean confirmsGrossHarm() {

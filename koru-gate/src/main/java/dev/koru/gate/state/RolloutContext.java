@@ -41,6 +41,7 @@ public final class RolloutContext {
     public final ChartLog chartLog;
     public final SwitchTimer switchTimer;
     public final FindingQueue findings;
+    public final RobotHolds robotHolds;
 
     /** By cohort, its latest probe. */
     private final @Nullable ProbeView[] probesByCohort;
@@ -64,6 +65,7 @@ public final class RolloutContext {
         chartLog = new ChartLog(observations, assignments);
         switchTimer = new SwitchTimer(observations, assignments);
         findings = new FindingQueue(observations);
+        robotHolds = new RobotHolds(layout);
         probesByCohort = new ProbeView[layout.getCohortCount()];
     }
 

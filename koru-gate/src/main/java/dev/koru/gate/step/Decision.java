@@ -1,5 +1,6 @@
 package dev.koru.gate.step;
 
+import java.util.List;
 import dev.koru.gate.explanation.EvidenceBuilder;
 import dev.koru.gate.proto.NoticesRecord;
 import dev.koru.gate.state.Conditions;
@@ -66,6 +67,10 @@ public final class Decision {
     /** Returns whether the step ends the rollout. */
     public boolean isFinal() {
         return isFinal;
+    }
+
+    public List<GateStep.Notice> listNotices() {
+        return step == null ? List.of() : step.getNoticesList();
     }
 
     public boolean hasRollback() {

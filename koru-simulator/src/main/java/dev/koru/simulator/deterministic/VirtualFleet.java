@@ -33,10 +33,14 @@ final class VirtualFleet {
     }
 
     VirtualFleet(Simulation simulation, boolean large) {
+        this(simulation, large ? 8 : 3, large ? 5 : 2);
+    }
+
+    VirtualFleet(Simulation simulation, int siteCount, int cohortRobotCount) {
         this.simulation = simulation;
-        for (int siteIndex = 0; siteIndex < (large ? 8 : 3); siteIndex++) {
+        for (int siteIndex = 0; siteIndex < siteCount; siteIndex++) {
             for (String task : TASKS) {
-                addCohort("site-" + siteIndex, task, large ? 5 : 2);
+                addCohort("site-" + siteIndex, task, cohortRobotCount);
             }
         }
     }

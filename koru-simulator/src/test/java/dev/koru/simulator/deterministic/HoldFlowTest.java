@@ -34,7 +34,7 @@ class HoldFlowTest {
 
     private final Simulation simulation = new Simulation(1);
     private final VirtualCluster cluster = new VirtualCluster(simulation);
-    private final VirtualFleet fleet = new VirtualFleet(simulation, true);
+    private final VirtualFleet fleet = new VirtualFleet(simulation, 2, 5);
     private final VirtualClient client = new VirtualClient(simulation, cluster);
     private final VirtualOperator operator = new VirtualOperator(simulation, cluster, fleet, client);
     private final List<VirtualRobot> siteRobots;
@@ -89,8 +89,8 @@ class HoldFlowTest {
         runSeconds(20);
         restart.run();
         runSeconds(30);
-        assertThat(listHolds().robotCount()).isEqualTo(80);
-        assertThat(listHoldPages()).hasSize(8);
+        assertThat(listHolds().robotCount()).isEqualTo(20);
+        assertThat(listHoldPages()).hasSize(2);
 
         setUplink(false);
         client.mutate((api, context) ->
@@ -103,6 +103,33 @@ class HoldFlowTest {
         runSeconds(30);
         assertThat(operator.isLastRollbackConfirmed()).isTrue();
         assertThat(listHolds().robotCount()).isZero();
+    }
+
+    @Test
+    void floodBehindACutUplinkIsHeldThroughRebootsAndThenRolledBackByAProbe() {
+        promoteModel(true);
+        setUplink(false);
+        siteRobots.forEach(robot -> robot.setFloodingModel(MODEL));
+        runSeconds(15);
+        assertThat(countRobotsOnModel()).isZero();
+        siteRobots.forEach(robot -> robot.crash(true));
+        siteRobots.forEach(VirtualRobot::start);
+        runSeconds(120);
+        assertThat(countRobotsOnModel()).isZero();
+
+        setUplink(true);
+        waitForDecision(DecisionKind.COHORT_ROLLBACK);
+
+        assertThat(listHoldPages()).hasSize(1);
+        assertThat(countRobotsOnModel()).isZero();
+        assertThat(listHolds().robotCount()).isZero();
+    }
+
+    private void waitForDecision(DecisionKind kind) {
+        for (int minute = 0; client.readLog().stream().noneMatch(decision -> decision.kind() == kind); minute++) {
+            assertThat(minute).as("%s in %s", kind, client.readLog()).isLessThan(15);
+            runSeconds(60);
+        }
     }
 
     private void promoteModel(boolean probes) {
