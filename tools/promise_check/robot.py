@@ -83,6 +83,7 @@ class Robot:
         self.permits_without_fallback: list[dict] = []
         self.errors: list[dict] = []
         self.launcher = launcher
+        self.environment: dict[str, str] | None = None
         self._directory = directory
         self._assignment: dict = {}
         self._stopped = threading.Event()
@@ -118,7 +119,8 @@ class Robot:
 
     def _start_agent(self) -> subprocess.Popen:
         with (self._directory / "agent.log").open("a") as log:
-            return subprocess.Popen([self.launcher, "agent", "--directory", self._directory], stdout=log, stderr=log)
+            command = [self.launcher, "agent", "--directory", self._directory]
+            return subprocess.Popen(command, stdout=log, stderr=log, env=self.environment)
 
     def _run_control_process(self) -> None:
         while not self._stopped.is_set():

@@ -1,6 +1,5 @@
 package dev.koru.api;
 
-import dev.koru.api.robot.PinApi;
 import dev.koru.api.access.AccessApi;
 import dev.koru.api.access.EnrollmentApi;
 import dev.koru.api.cluster.ClusterApi;
@@ -12,6 +11,7 @@ import dev.koru.api.model.UploadApi;
 import dev.koru.api.policy.PolicyApi;
 import dev.koru.api.report.ReportApi;
 import dev.koru.api.robot.HoldApi;
+import dev.koru.api.robot.PinApi;
 import dev.koru.api.robot.RobotApi;
 import dev.koru.api.rollout.RolloutApi;
 import dev.koru.api.trust.TrustApi;

@@ -1,7 +1,5 @@
 package dev.koru.api;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -11,6 +9,8 @@ import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The one syntax of times and durations in files, requests and command options. */
 public final class Times {

@@ -1,7 +1,5 @@
 package dev.koru.controller;
 
-import dev.koru.controller.model.PinDriver;
-import dev.koru.controller.api.PinService;
 import dev.koru.api.ControllerApi;
 import dev.koru.api.Validation;
 import dev.koru.api.access.TokenSecrets;
@@ -18,6 +16,7 @@ import dev.koru.controller.api.FleetService;
 import dev.koru.controller.api.HoldService;
 import dev.koru.controller.api.MetricService;
 import dev.koru.controller.api.ModelService;
+import dev.koru.controller.api.PinService;
 import dev.koru.controller.api.PolicyService;
 import dev.koru.controller.api.RankingRecorder;
 import dev.koru.controller.api.ReportService;
@@ -35,6 +34,7 @@ import dev.koru.controller.gate.RolloutAdopter;
 import dev.koru.controller.model.ModelCopies;
 import dev.koru.controller.model.ModelFileMonitor;
 import dev.koru.controller.model.ModelReplicator;
+import dev.koru.controller.model.PinDriver;
 import dev.koru.controller.model.PrefetchDriver;
 import dev.koru.controller.model.TransferEstimator;
 import dev.koru.controller.model.UploadTracker;

@@ -1,12 +1,11 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.wire.RobotOverrides;
 import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.ComponentAssignments;
 import dev.koru.protocol.Releases;
-import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.protocol.wire.RobotOverrides;
 import dev.koru.runtime.BlockingCall;
 import dev.koru.runtime.Cancellable;
 import dev.koru.transfer.FileRequest;
@@ -59,8 +58,9 @@ final class AssignedFiles {
 
     void setAssignments(ClusterView view) {
         Map<String, ModelManifest> manifests = new LinkedHashMap<>();
-        Stream.concat(ComponentAssignments.streamStates(view.assignments())
-                .flatMap(AssignedFiles::listModels), view.robotOverrides().getPinsList().stream().map(RobotOverrides.Pin::getModel))
+        Stream.concat(
+                        ComponentAssignments.streamStates(view.assignments()).flatMap(AssignedFiles::listModels),
+                        view.robotOverrides().getPinsList().stream().map(RobotOverrides.Pin::getModel))
                 .forEach(manifest -> manifests.putIfAbsent(manifest.getDigest(), manifest));
         boolean changed = !manifests.keySet().equals(modelsByDigest.keySet());
         for (Model model : List.copyOf(modelsByDigest.values())) {

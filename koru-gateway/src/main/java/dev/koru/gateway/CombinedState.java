@@ -1,12 +1,12 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.wire.RobotOverrides;
 import dev.koru.protocol.Components;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.ComponentState;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.RobotOverrides;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;

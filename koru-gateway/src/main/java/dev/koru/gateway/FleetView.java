@@ -1,8 +1,5 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.wire.RobotOverrides;
-import java.util.HashMap;
-import java.util.Map;
 import dev.koru.cluster.ClusterView;
 import dev.koru.protocol.Components;
 import dev.koru.protocol.StableIds;
@@ -15,10 +12,13 @@ import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.RetiredRobots;
 import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.RobotOverrides;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.Summary;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Random;
@@ -82,7 +82,8 @@ final class FleetView {
         }
         for (RobotOverrides.Pin pin : clusterView.robotOverrides().getPinsList()) {
             int cohortId = clusterView.fleet().getRobotCohortIds(pin.getRobotId());
-            pinnedStatesByRobotId.put(pin.getRobotId(), states.getState(cohortId, true).applyPin(pin));
+            pinnedStatesByRobotId.put(
+                    pin.getRobotId(), states.getState(cohortId, true).applyPin(pin));
         }
     }
 
@@ -218,7 +219,8 @@ final class FleetView {
 
     /** An agent without components ignores {@code DesiredState.pinned} too, so it gets no pin. */
     CombinedState getRobotState(Placement robot, boolean allComponents) {
-        CombinedState pinned = allComponents && !pinnedStatesByRobotId.isEmpty() ? pinnedStatesByRobotId.get(robot.robotId()) : null;
+        CombinedState pinned =
+                allComponents && !pinnedStatesByRobotId.isEmpty() ? pinnedStatesByRobotId.get(robot.robotId()) : null;
         return pinned == null ? getCombinedState(robot.cohortId(), allComponents) : pinned;
     }
 

@@ -55,7 +55,9 @@ public final class ReportAttributor {
         long assignedModelId = ModelDigests.toModelId(desired.getCandidate().getDigest());
         if (pinned && desired.hasCandidate()) {
             pinnedModelId = assignedModelId;
-        } else if (pinnedModelId == assignedModelId || pinnedModelId == ModelDigests.toModelId(desired.getKnownGood().getDigest())) {
+        } else if (pinnedModelId == assignedModelId
+                || pinnedModelId
+                        == ModelDigests.toModelId(desired.getKnownGood().getDigest())) {
             pinnedModelId = 0;
         }
         if (desired.getCandidateUnpromoted()) {
@@ -130,7 +132,8 @@ public final class ReportAttributor {
 
     private ReportSource createSource(long modelId) {
         if (isOmitted(modelId)) {
-            return new ReportSource(modelId, Attribution.newBuilder().setAmbiguous(true).build());
+            return new ReportSource(
+                    modelId, Attribution.newBuilder().setAmbiguous(true).build());
         }
         return candidateUnpromoted && modelId == candidateModelId
                 ? new ReportSource(

@@ -1,8 +1,5 @@
 package dev.koru.api.endpoint;
 
-import dev.koru.api.robot.UnpinRequest;
-import dev.koru.api.robot.PinRequest;
-import dev.koru.api.robot.Pin;
 import static dev.koru.api.access.Role.OPERATOR;
 import static dev.koru.api.access.Role.VIEWER;
 import static dev.koru.api.endpoint.Endpoint.Kind.ACTION;
@@ -12,11 +9,14 @@ import dev.koru.api.robot.HoldList;
 import dev.koru.api.robot.HoldQuery;
 import dev.koru.api.robot.LiveRobotPage;
 import dev.koru.api.robot.LiveRobotQuery;
+import dev.koru.api.robot.Pin;
+import dev.koru.api.robot.PinRequest;
 import dev.koru.api.robot.ReleaseRequest;
 import dev.koru.api.robot.RobotCounts;
 import dev.koru.api.robot.RobotCountsQuery;
 import dev.koru.api.robot.RobotTimeline;
 import dev.koru.api.robot.TimelineQuery;
+import dev.koru.api.robot.UnpinRequest;
 import dev.koru.api.robot.WorstRobot;
 import dev.koru.api.robot.WorstRobotQuery;
 
@@ -49,9 +49,12 @@ public final class RobotEndpoints {
             ReleaseRequest.class,
             HoldList.class,
             "Return held robots to their model");
-    public static final Endpoint<NoParameters, ItemList<Pin>> LIST_PINS = Endpoint.ofList(READ, "/pins", VIEWER, NoParameters.class, Pin.class, "List the pinned robots");
-    public static final Endpoint<PinRequest, ItemList<Pin>> PIN_ROBOT = Endpoint.ofList(ACTION, "/pins", OPERATOR, PinRequest.class, Pin.class, "Run a model on one robot, and list the pins");
-    public static final Endpoint<UnpinRequest, ItemList<Pin>> UNPIN_ROBOT = Endpoint.ofList(ACTION, "/pins/remove", OPERATOR, UnpinRequest.class, Pin.class, "End a robot's pin, and list the others");
+    public static final Endpoint<NoParameters, ItemList<Pin>> LIST_PINS =
+            Endpoint.ofList(READ, "/pins", VIEWER, NoParameters.class, Pin.class, "List the pinned robots");
+    public static final Endpoint<PinRequest, ItemList<Pin>> PIN_ROBOT = Endpoint.ofList(
+            ACTION, "/pins", OPERATOR, PinRequest.class, Pin.class, "Run a model on one robot, and list the pins");
+    public static final Endpoint<UnpinRequest, ItemList<Pin>> UNPIN_ROBOT = Endpoint.ofList(
+            ACTION, "/pins/remove", OPERATOR, UnpinRequest.class, Pin.class, "End a robot's pin, and list the others");
 
     private RobotEndpoints() {}
 }

@@ -37,7 +37,10 @@ import picocli.CommandLine.Parameters;
             RobotCommand.Timeline.class,
             RobotCommand.Worst.class,
             HoldCommands.ListHolds.class,
-            HoldCommands.Release.class, PinCommands.PinRobot.class, PinCommands.UnpinRobot.class, PinCommands.ListPins.class
+            HoldCommands.Release.class,
+            PinCommands.PinRobot.class,
+            PinCommands.UnpinRobot.class,
+            PinCommands.ListPins.class
         })
 public final class RobotCommand {
     private static String formatRobots(List<LiveRobot> robots) {

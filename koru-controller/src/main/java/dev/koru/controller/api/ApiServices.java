@@ -1,6 +1,5 @@
 package dev.koru.controller.api;
 
-import dev.koru.api.robot.PinApi;
 import dev.koru.api.ControllerApi;
 import dev.koru.api.access.AccessApi;
 import dev.koru.api.access.EnrollmentApi;
@@ -13,6 +12,7 @@ import dev.koru.api.model.UploadApi;
 import dev.koru.api.policy.PolicyApi;
 import dev.koru.api.report.ReportApi;
 import dev.koru.api.robot.HoldApi;
+import dev.koru.api.robot.PinApi;
 import dev.koru.api.robot.RobotApi;
 import dev.koru.api.rollout.RolloutApi;
 import dev.koru.api.trust.TrustApi;
@@ -28,7 +28,8 @@ public record ApiServices(
         ReportApi reports,
         MetricApi metrics,
         RobotApi robots,
-        HoldApi holds, PinApi pins,
+        HoldApi holds,
+        PinApi pins,
         ClusterApi cluster,
         AccessApi access,
         EnrollmentApi enrollment,

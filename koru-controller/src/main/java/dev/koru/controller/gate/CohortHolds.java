@@ -34,12 +34,21 @@ final class CohortHolds {
             OptionalInt metricId = findMetricId(state, group.getHold());
             groupCounts.forEach((cohortId, count) -> largestGroups.merge(
                     cohortId,
-                    new CohortHold(cohortId, count, group.getHold().getSource(), metricId, group.getHold().getFlooded()),
+                    new CohortHold(
+                            cohortId,
+                            count,
+                            group.getHold().getSource(),
+                            metricId,
+                            group.getHold().getFlooded()),
                     (kept, added) -> added.robotCount() > kept.robotCount() ? added : kept));
         }
         List<CohortHold> holds = new ArrayList<>();
-        largestGroups.forEach((cohortId, largest) -> holds.add(
-                new CohortHold(cohortId, robotCounts.getOrDefault(cohortId, 0), largest.source(), largest.metricId(), largest.flooded())));
+        largestGroups.forEach((cohortId, largest) -> holds.add(new CohortHold(
+                cohortId,
+                robotCounts.getOrDefault(cohortId, 0),
+                largest.source(),
+                largest.metricId(),
+                largest.flooded())));
         return holds;
     }
 

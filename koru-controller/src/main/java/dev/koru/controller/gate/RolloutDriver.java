@@ -257,7 +257,10 @@ final class RolloutDriver implements AutoCloseable {
         return StepRollout.newBuilder()
                 .setRolloutId(gate.getRollout().getId())
                 .setStep(inputs.clock().addRecord(step))
-                .setLastHoldSequence(step.getReleasedHoldCohortIdsCount() > 0 ? gate.getState().getHoldSequence() : 0)
+                .setLastHoldSequence(
+                        step.getReleasedHoldCohortIdsCount() > 0
+                                ? gate.getState().getHoldSequence()
+                                : 0)
                 .setGateTimeMillis(inputs.clock().getTimeMillis());
     }
 }

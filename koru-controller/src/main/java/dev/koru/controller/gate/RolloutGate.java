@@ -204,7 +204,8 @@ final class RolloutGate implements AutoCloseable {
 
     private void updateHolds(Gate open) {
         if (!state.getSiteHoldsList().equals(holdState.getSiteHoldsList())
-                || state.getInventory().getRevision() != holdState.getInventory().getRevision()) {
+                || state.getInventory().getRevision()
+                        != holdState.getInventory().getRevision()) {
             open.setHolds(CohortHolds.listHolds(state, rollout.getModel().getDigest()));
         }
         holdState = state;

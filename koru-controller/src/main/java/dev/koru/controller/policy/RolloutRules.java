@@ -1,6 +1,5 @@
 package dev.koru.controller.policy;
 
-import dev.koru.controller.proto.PinRecord;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.koru.api.ApiException;
@@ -10,6 +9,7 @@ import dev.koru.api.rollout.StageSpec;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Lineage;
+import dev.koru.controller.proto.PinRecord;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.controller.state.AccessControl;
@@ -80,11 +80,13 @@ final class RolloutRules {
 
     /** A pin is not gated, so many of them would be a rollout without stages. */
     private void checkPin(ControllerState state, PinRecord added) {
-        int maxCount = Math.max(1, Cohorts.countRobots(state.getInventory(), Cohorts.findOccupied(state.getInventory())) / 100);
+        int maxCount = Math.max(
+                1, Cohorts.countRobots(state.getInventory(), Cohorts.findOccupied(state.getInventory())) / 100);
         require(
                 AccessControl.mayOverride(state, token)
                         || state.getPinsList().stream()
-                                        .filter(pin -> pin.getDigest().equals(added.getDigest()) && pin.getRobotId() != added.getRobotId())
+                                        .filter(pin -> pin.getDigest().equals(added.getDigest())
+                                                && pin.getRobotId() != added.getRobotId())
                                         .count()
                                 < maxCount,
                 "more than " + maxCount + " pins of one model need a token in override_tokens");

@@ -1,6 +1,5 @@
 package dev.koru.controller.policy;
 
-import dev.koru.controller.proto.PinRecord;
 import dev.koru.api.ApiException;
 import dev.koru.api.fleet.Selector;
 import dev.koru.controller.proto.ChangeAccess;
@@ -8,6 +7,7 @@ import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.LineageTable;
+import dev.koru.controller.proto.PinRecord;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.controller.state.AuditLog;
@@ -139,7 +139,10 @@ final class TokenScope {
             case RELEASE_HOLDS ->
                 Optional.of(Cohorts.toSet(command.getReleaseHolds().getCohortIdsList()));
             case CHANGE_PINS ->
-                Optional.of(Cohorts.toSet((command.getChangePins().hasAdded() ? List.of(command.getChangePins().getAdded()) : command.getChangePins().getRemovedList()).stream().mapToInt(PinRecord::getCohortId)));
+                Optional.of(Cohorts.toSet((command.getChangePins().hasAdded()
+                                ? List.of(command.getChangePins().getAdded())
+                                : command.getChangePins().getRemovedList())
+                        .stream().mapToInt(PinRecord::getCohortId)));
             case SET_BASELINE ->
                 Optional.of(Cohorts.toSet(command.getSetBaseline().getCohortIdsList()));
             case START_ROLLOUT ->

@@ -1,6 +1,5 @@
 package dev.koru.controller.service;
 
-import dev.koru.controller.state.Pins;
 import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.ComponentAssignments;
 import dev.koru.controller.proto.ControllerState;
@@ -12,6 +11,7 @@ import dev.koru.controller.state.DesiredStates;
 import dev.koru.controller.state.FormerCohorts;
 import dev.koru.controller.state.Metrics;
 import dev.koru.controller.state.MoveHistory;
+import dev.koru.controller.state.Pins;
 import dev.koru.controller.state.RecoveryControl;
 import dev.koru.controller.state.ReportedHolds;
 import dev.koru.controller.state.ReturnedRollouts;
@@ -48,7 +48,8 @@ final class ViewBuilder {
                 && state.getPrefetchesList().equals(previousState.getPrefetchesList())
                 && ((state.getPrefetchesCount() == 0 && state.getOtherComponentsCount() == 0)
                         || state.getModelsList().equals(previousState.getModelsList()));
-        boolean sameOverrides = ReportedHolds.hasSameReleases(previousState, state) && state.getPinsList().equals(previousState.getPinsList());
+        boolean sameOverrides = ReportedHolds.hasSameReleases(previousState, state)
+                && state.getPinsList().equals(previousState.getPinsList());
         previousState = state;
         view = new ClusterView(
                 state.getStamp(),
@@ -62,7 +63,9 @@ final class ViewBuilder {
                 sameInventory ? view.recentMoves() : MoveHistory.listRecentMoves(state),
                 sameOverrides
                         ? view.robotOverrides()
-                        : ReportedHolds.listReleases(state).addAllPins(Pins.describePins(state)).build());
+                        : ReportedHolds.listReleases(state)
+                                .addAllPins(Pins.describePins(state))
+                                .build());
         return view;
     }
 

@@ -86,7 +86,9 @@ public final class Commands {
         transaction.forEachComponent(scoped -> RevokedFallbacks.removeFromState(state.getSettings(), scoped));
         RequirementControl.rollBackDependents(transaction);
         AuditLog.appendRecord(transaction.getState(), command);
-        return Pins.removeInvalidPins(state, HoldControl.removeObsoleteHolds(state, transaction.getState().build()));
+        return Pins.removeInvalidPins(
+                state,
+                HoldControl.removeObsoleteHolds(state, transaction.getState().build()));
     }
 
     private static void applyBody(Transaction transaction, Command command) {

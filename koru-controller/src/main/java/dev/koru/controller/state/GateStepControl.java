@@ -1,9 +1,9 @@
 package dev.koru.controller.state;
 
-import dev.koru.controller.proto.ReleaseHolds;
 import dev.koru.api.ApiException;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
+import dev.koru.controller.proto.ReleaseHolds;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StepRollout;
@@ -44,11 +44,13 @@ final class GateStepControl {
                 WatchCopies.addCopies(rollout, command.getJoinedCohortIdsList());
             }
             if (step.getReleasedHoldCohortIdsCount() > 0) {
-                HoldControl.releaseHolds(state, ReleaseHolds.newBuilder()
-                        .setDigest(rollout.getModel().getDigest())
-                        .addAllCohortIds(step.getReleasedHoldCohortIdsList())
-                        .setLastSequence(command.getLastHoldSequence())
-                        .build());
+                HoldControl.releaseHolds(
+                        state,
+                        ReleaseHolds.newBuilder()
+                                .setDigest(rollout.getModel().getDigest())
+                                .addAllCohortIds(step.getReleasedHoldCohortIdsList())
+                                .setLastSequence(command.getLastHoldSequence())
+                                .build());
             }
             applyAssignments(transaction, index, rollout, step);
             RolloutReconciler.reconcileRollouts(transaction);

@@ -70,7 +70,8 @@ public final class Generations {
         ControllerState.Builder state = transaction.getState();
         state.setStamp(createFirstStamp(generation))
                 .clearStagedFragments()
-                .clearSiteHolds().clearPins()
+                .clearSiteHolds()
+                .clearPins()
                 .clearAnnouncedModels();
         RecoveryControl.recordRecoveredStamp(state, last);
         transaction.forEachComponent(Generations::endActiveRollouts);

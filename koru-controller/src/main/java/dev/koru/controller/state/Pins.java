@@ -38,7 +38,8 @@ public final class Pins {
         List<PinRecord> pins = Lists.removeMatches(
                 before.getPinsList(),
                 pin -> change.getRemovedList().contains(pin)
-                        || (change.hasAdded() && pin.getRobotId() == change.getAdded().getRobotId()));
+                        || (change.hasAdded()
+                                && pin.getRobotId() == change.getAdded().getRobotId()));
         transaction.getState().clearPins().addAllPins(pins);
         if (!change.hasAdded()) {
             return;
@@ -55,7 +56,11 @@ public final class Pins {
                 .mapToLong(PinRecord::getPinId)
                 .findFirst()
                 .orElse(added.getPinId());
-        transaction.getState().addPins(added.toBuilder().setPinId(pinId).setActor(transaction.getOrigin().getActor()));
+        transaction
+                .getState()
+                .addPins(added.toBuilder()
+                        .setPinId(pinId)
+                        .setActor(transaction.getOrigin().getActor()));
         transaction
                 .withReason("Robot %s is pinned to the model until %s."
                         .formatted(

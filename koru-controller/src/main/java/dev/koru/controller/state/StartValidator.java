@@ -83,8 +83,7 @@ public final class StartValidator {
     }
 
     /** Finds the rollout whose rollback of the model no later promotion has superseded. */
-    static Optional<RolloutRecord> findRejectingRollout(
-            ControllerStateOrBuilder state, String digest, BitSet targets) {
+    static Optional<RolloutRecord> findRejectingRollout(ControllerStateOrBuilder state, String digest, BitSet targets) {
         BitSet revokedTargets = Cohorts.intersect(findRevokingCohorts(state, digest), targets);
         return Rollouts.findLatest(state, digest)
                 .filter(latest -> latest.getState() == RolloutRecord.State.ROLLED_BACK)

@@ -1,6 +1,5 @@
 package dev.koru.gate.offline;
 
-import dev.koru.gate.state.CohortHold;
 import dev.koru.count.CountedCohort;
 import dev.koru.count.CriticalMetrics;
 import dev.koru.count.EventCounter;
@@ -14,6 +13,7 @@ import dev.koru.gate.proto.GateSpec;
 import dev.koru.gate.proto.SiteBaselines;
 import dev.koru.gate.rollout.Explanation;
 import dev.koru.gate.rollout.Gate;
+import dev.koru.gate.state.CohortHold;
 import dev.koru.gate.state.Conditions;
 import dev.koru.gate.state.SavedRollout;
 import dev.koru.protocol.wire.CriticalMetric;
@@ -290,7 +290,9 @@ public final class OfflineGate {
         rollout.applyStep(step);
         if (step.getReleasedHoldCohortIdsCount() > 0) {
             Set<Integer> releasedIds = Set.copyOf(step.getReleasedHoldCohortIdsList());
-            holds = holds.stream().filter(hold -> !releasedIds.contains(hold.cohortId())).toList();
+            holds = holds.stream()
+                    .filter(hold -> !releasedIds.contains(hold.cohortId()))
+                    .toList();
         }
         if (step.getRollbacksList().stream().anyMatch(rollback -> !rollback.getUndecided())) {
             setRollbackUnacknowledged(true);

@@ -1,6 +1,5 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.scheduler.HoldResponse;
 import dev.koru.gate.detector.CriticalEvents;
 import dev.koru.gate.detector.DetectorSet;
 import dev.koru.gate.detector.incident.CusumDetector;
@@ -12,6 +11,7 @@ import dev.koru.gate.scheduler.ExperimentScheduler;
 import dev.koru.gate.scheduler.FloodReversal;
 import dev.koru.gate.scheduler.GrossHarmConfirmation;
 import dev.koru.gate.scheduler.LateHarmResponse;
+import dev.koru.gate.scheduler.HoldResponse;
 import dev.koru.gate.stage.Holds;
 import dev.koru.gate.stage.StageRows;
 import dev.koru.gate.stage.StageTests;

@@ -1,6 +1,5 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.state.CohortHold;
 import dev.koru.count.FleetCounts;
 import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.detector.CriticalEvents;
@@ -12,6 +11,7 @@ import dev.koru.gate.scheduler.ExperimentScheduler;
 import dev.koru.gate.scheduler.Probe;
 import dev.koru.gate.site.SiteBaselinesBuilder;
 import dev.koru.gate.stage.StageRows;
+import dev.koru.gate.state.CohortHold;
 import dev.koru.gate.state.Conditions;
 import dev.koru.gate.state.Records;
 import dev.koru.gate.state.RolloutContext;

@@ -526,7 +526,8 @@ public final class ExperimentScheduler {
                 evidence.describeFinding(anomaly),
                 state.getScheduled()
                         ? "The daily probe compares the two models at some sites."
-                        : (anomaly.concernsHolds() ? "Robots are held" : "The metric got worse") + ", so a probe compares the two models.");
+                        : (anomaly.concernsHolds() ? "Robots are held" : "The metric got worse")
+                                + ", so a probe compares the two models.");
         for (int cohort : cohorts) {
             state.addCohorts(cohort);
             waitingCohorts.clear(cohort);

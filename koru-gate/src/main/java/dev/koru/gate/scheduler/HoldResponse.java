@@ -1,6 +1,5 @@
 package dev.koru.gate.scheduler;
 
-import java.util.Optional;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.proto.HeldCohortsRecord.Entry;
 import dev.koru.gate.state.CohortHold;
@@ -15,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
@@ -118,10 +118,12 @@ public final class HoldResponse {
 
     private void followProbes(Decision decision) {
         Map<Integer, Probe> probesByCohort = new HashMap<>();
-        scheduler.getProbes().forEach(probe -> probe.streamCohorts()
-                .filter(cohort -> context.robotHolds.countRobots(cohort) > 0
-                        || entries.getEntry(cohort).getProbed())
-                .forEach(cohort -> probesByCohort.put(cohort, probe)));
+        scheduler
+                .getProbes()
+                .forEach(probe -> probe.streamCohorts()
+                        .filter(cohort -> context.robotHolds.countRobots(cohort) > 0
+                                || entries.getEntry(cohort).getProbed())
+                        .forEach(cohort -> probesByCohort.put(cohort, probe)));
         BitSet clearedIds = new BitSet();
         decision.listNotices().stream()
                 .filter(notice -> notice.getKind() == GateStep.Notice.Kind.KIND_PROBE_CLEARED)
@@ -174,7 +176,8 @@ public final class HoldResponse {
                 .mapToInt(CohortHold::robotCount)
                 .sum();
         if (floodedCount >= MIN_FLOODED_ROBOT_COUNT
-                && 2 * floodedCount >= probe.streamCohorts().map(layout::getRobotCount).sum()) {
+                && 2 * floodedCount
+                        >= probe.streamCohorts().map(layout::getRobotCount).sum()) {
             sequential.adoptFlood(FLOOD_EVENT_RATE * floodedCount);
         }
     }
@@ -214,7 +217,8 @@ public final class HoldResponse {
 
     private Finding createSiteAnomaly(int site, List<Integer> waiting) {
         long heldCount = IntStream.of(layout.getMembers(site))
-                .filter(cohort -> waiting.contains(cohort) || entries.getEntry(cohort).getProbed())
+                .filter(cohort ->
+                        waiting.contains(cohort) || entries.getEntry(cohort).getProbed())
                 .count();
         return createAnomaly(heldCount > 1 ? site : waiting.get(0), waiting);
     }
@@ -248,8 +252,9 @@ public final class HoldResponse {
                 && (metricId.isEmpty()
                         ? !layout.isAvailability(probe.getMetric()) || probe.getMetric() == findMetric(metricId)
                         : probe instanceof SequentialProbe sequential
- ? IntStream.of(sequential.getMetrics()).anyMatch(metric -> metric == findMetric(metricId))
- : probe.getMetric() == findMetric(metricId));
+                                ? IntStream.of(sequential.getMetrics())
+                                        .anyMatch(metric -> metric == findMetric(metricId))
+                                : probe.getMetric() == findMetric(metricId));
     }
 
     /** While a return has released the cohort, its entry remembers the metric. */

@@ -145,8 +145,10 @@ final class SequentialProbe extends Probe implements IncidentProbe {
                 && state.getFloodRate() == 0
                 && !record.getStartedByFlood()
                 && !state.hasSurge()
-                && streamCohorts().allMatch(cohort -> context.assignments.getMillisSinceSwitch(cohort) >= context.getTimeMillis() - state.getStartMillis()
-                        && !context.assignments.isOnCandidate(cohort));
+                && streamCohorts()
+                        .allMatch(cohort -> context.assignments.getMillisSinceSwitch(cohort)
+                                        >= context.getTimeMillis() - state.getStartMillis()
+                                && !context.assignments.isOnCandidate(cohort));
     }
 
     /** Continues as if a flood of {@code rate} events per second had started the probe. */

@@ -258,16 +258,14 @@ public final class Assignments {
 
     /** Adds the changes of arms to {@code step}, and writes the changed records. */
     public void moveChanges(GateStep.Builder step) {
-        changedCohorts.stream()
-                .filter(this::hasUnsavedArm)
-                .forEach(cohort -> {
-                    states[cohort].savedArm = states[cohort].getArm();
-                    switch (states[cohort].savedArm) {
-                        case NONE -> step.addClearedArmCohortIds(layout.getCohortId(cohort));
-                        case OLD -> step.addOldArmCohortIds(layout.getCohortId(cohort));
-                        case CANDIDATE -> step.addCandidateArmCohortIds(layout.getCohortId(cohort));
-                    }
-                });
+        changedCohorts.stream().filter(this::hasUnsavedArm).forEach(cohort -> {
+            states[cohort].savedArm = states[cohort].getArm();
+            switch (states[cohort].savedArm) {
+                case NONE -> step.addClearedArmCohortIds(layout.getCohortId(cohort));
+                case OLD -> step.addOldArmCohortIds(layout.getCohortId(cohort));
+                case CANDIDATE -> step.addCandidateArmCohortIds(layout.getCohortId(cohort));
+            }
+        });
         changedCohorts.stream()
                 .map(cohort -> cohort / COHORTS_PER_RECORD)
                 .distinct()

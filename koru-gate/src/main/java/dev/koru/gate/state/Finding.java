@@ -56,7 +56,14 @@ public record Finding(
 
     /** Returns the anomaly of robots' holds. {@code ratio} is assumed, because the gate may have none of their events. */
     public static Finding ofHold(int scope, int metric, boolean allMetrics, double ratio) {
-        return new Finding(Evidence.Rule.RULE_DETECTOR, scope, metric, ratio, 1, null, allMetrics ? UNSPECIFIC_HOLD_NOTE : HOLD_NOTE);
+        return new Finding(
+                Evidence.Rule.RULE_DETECTOR,
+                scope,
+                metric,
+                ratio,
+                1,
+                null,
+                allMetrics ? UNSPECIFIC_HOLD_NOTE : HOLD_NOTE);
     }
 
     /** Returns an anomaly of the {@code MildRiseDetector}. */

@@ -1,6 +1,5 @@
 package dev.koru.gate.step;
 
-import java.util.List;
 import dev.koru.gate.explanation.EvidenceBuilder;
 import dev.koru.gate.proto.NoticesRecord;
 import dev.koru.gate.state.Conditions;
@@ -12,6 +11,7 @@ import dev.koru.protocol.wire.GateStep;
 import dev.koru.protocol.wire.Scope;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;

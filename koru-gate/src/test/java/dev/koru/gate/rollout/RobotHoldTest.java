@@ -1,6 +1,5 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.protocol.wire.Evidence;
 import static dev.koru.gate.rollout.SimulatedFleet.COHORTS_PER_SITE;
 import static dev.koru.gate.rollout.SimulatedFleet.ROBOTS_PER_COHORT;
 import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
@@ -11,6 +10,7 @@ import dev.koru.gate.proto.GateSpec;
 import dev.koru.gate.state.CohortHold;
 import dev.koru.gate.state.Conditions;
 import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateHold;
 import dev.koru.protocol.wire.GateStep.Notice.Kind;
 import dev.koru.protocol.wire.Hold;
@@ -85,7 +85,8 @@ class RobotHoldTest {
         setBehavior(robot -> harmUntilHeld(robot, FIRST_SITE, harmful && robot.onCandidate));
 
         if (harmful) {
-            assertThat(fleet.awaitRollback(Duration.ofMinutes(11)).getEvidence().getRule()).isEqualTo(Evidence.Rule.RULE_RATE);
+            assertThat(fleet.awaitRollback(Duration.ofMinutes(11)).getEvidence().getRule())
+                    .isEqualTo(Evidence.Rule.RULE_RATE);
         } else {
             fleet.awaitNotice(Kind.KIND_PROBE_CLEARED, Duration.ofMinutes(30));
             fleet.assertNoRollback();
@@ -151,7 +152,8 @@ class RobotHoldTest {
         int canaryRobotId = ROBOTS_PER_COHORT * fleet.listCandidateCohortIds().get(0);
         holdRobots(robotId -> robotId == canaryRobotId);
 
-        assertThat(fleet.runUntil(() -> fleet.listHoldKinds().equals(List.of(GateHold.Kind.KIND_WARNING)), Duration.ofHours(12)))
+        assertThat(fleet.runUntil(
+                        () -> fleet.listHoldKinds().equals(List.of(GateHold.Kind.KIND_WARNING)), Duration.ofHours(12)))
                 .isTrue();
         fleet.runFor(Duration.ofMinutes(1));
         assertThat(fleet.gate.getSaved().stageIndex()).isZero();

@@ -1,8 +1,8 @@
 package dev.koru.http.route;
 
-import dev.koru.api.robot.PinApi;
 import dev.koru.api.endpoint.RobotEndpoints;
 import dev.koru.api.robot.HoldApi;
+import dev.koru.api.robot.PinApi;
 import dev.koru.api.robot.RobotApi;
 
 /** Connects the {@link RobotEndpoints} to their APIs. */

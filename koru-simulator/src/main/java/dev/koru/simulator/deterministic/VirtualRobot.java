@@ -1,6 +1,5 @@
 package dev.koru.simulator.deterministic;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import dev.koru.agent.fencing.SignatureVerifier;
 import dev.koru.protocol.Components;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A robot on its own simulated machine. It reports once a second, and has takeovers only on a bad model. */
 final class VirtualRobot implements RobotHost {

@@ -1,21 +1,21 @@
 package dev.koru.simulator.scenario;
 
-import dev.koru.api.Times;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import dev.koru.api.Times;
 import dev.koru.api.Validation;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Reads the syntax of {@link Times#parseDuration}. */
 final class DurationDeserializer extends JsonDeserializer<Duration> {
     @Override
     public Duration deserialize(JsonParser parser, DeserializationContext context) throws IOException {
         String text = parser.getText();
-        return Times.parseDuration(text).orElseThrow(() -> JsonMappingException.from(parser, "expected " + Times.DURATION_DESCRIPTION + ", but found " + Validation.quote(text)));
+        return Times.parseDuration(text)
+                .orElseThrow(() -> JsonMappingException.from(
+                        parser, "expected " + Times.DURATION_DESCRIPTION + ", but found " + Validation.quote(text)));
     }
 }

@@ -45,7 +45,8 @@ class PinTest {
         runSeconds(30);
         assertRunning(VirtualModel.INSTALLED);
         assertThat(listPins()).isEmpty();
-        assertThat(readModelCount(counts -> (double) counts.getRawCount(BuiltInMetrics.TAKEOVER))).isZero();
+        assertThat(readModelCount(counts -> (double) counts.getRawCount(BuiltInMetrics.TAKEOVER)))
+                .isZero();
         assertThat(readModelCount(ModelCounts::getWorkingSeconds)).isZero();
     }
 
@@ -63,7 +64,8 @@ class PinTest {
     void recallEndsThePin() {
         pinRobot(MODEL, 3600);
 
-        client.mutate((api, context) -> api.models().recallModel(context, MODEL.getName(), new RecallRequest(null, false)));
+        client.mutate(
+                (api, context) -> api.models().recallModel(context, MODEL.getName(), new RecallRequest(null, false)));
         runSeconds(5);
 
         assertRunning(VirtualModel.INSTALLED);
@@ -105,8 +107,8 @@ class PinTest {
 
     private void startRollout(Selector selector) {
         List<StageSpec> stages = List.of(StageSpec.of(100, false, 3600L));
-        RolloutSpec spec = new RolloutSpec(
-                "release", MODEL.getName(), selector, stages, List.of(), 1L, false, true, List.of());
+        RolloutSpec spec =
+                new RolloutSpec("release", MODEL.getName(), selector, stages, List.of(), 1L, false, true, List.of());
         client.mutate((api, context) -> api.rollouts().startRollout(context, spec));
         runSeconds(15);
     }
@@ -115,7 +117,8 @@ class PinTest {
         CompletableFuture<Double> sum = fleet.cluster()
                 .listControllers()
                 .get(0)
-                .readCounts(counts -> getter.applyAsDouble(counts.getCohort(0).getModel(ModelDigests.toModelId(MODEL.getDigest()))));
+                .readCounts(counts ->
+                        getter.applyAsDouble(counts.getCohort(0).getModel(ModelDigests.toModelId(MODEL.getDigest()))));
         simulation.runUntil(sum::isDone, Duration.ofSeconds(1));
         return sum.join();
     }
