@@ -32,7 +32,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RobotHoldTest {
     private static final int SITE_ROBOT_COUNT = COHORTS_PER_SITE * ROBOTS_PER_COHORT;
-    private static final IntPredicate FIRST_SITE = robotId -> robotId < SITE_ROBOT_COUNT;
 
     private final SimulatedFleet fleet = new SimulatedFleet(4, 1);
     private final Set<Integer> heldRobotIds = new TreeSet<>();
@@ -47,7 +46,7 @@ class RobotHoldTest {
     void goodModelReturnsOnceItsProbeHasCleared(Hold.Source holdSource) {
         source = holdSource;
         startWatch(createSpec(), robot -> {});
-        holdRobots(FIRST_SITE);
+        holdRobots(RobotHoldTest::isAtFirstSite);
 
         fleet.awaitNotice(Kind.KIND_PROBE_STARTED, Duration.ofSeconds(10));
         assertThat(heldRobotIds).hasSize(SITE_ROBOT_COUNT);
@@ -67,8 +66,8 @@ class RobotHoldTest {
     void probeProvesHarmThatTheGuardsCutShort(int harmedMetricId) {
         metricId = harmedMetricId;
         startWatch(createSpec(), robot -> {});
-        holdRobots(FIRST_SITE);
-        setBehavior(robot -> harmUntilHeld(robot, FIRST_SITE, robot.onCandidate));
+        holdRobots(RobotHoldTest::isAtFirstSite);
+        setBehavior(robot -> harmUntilHeld(robot, RobotHoldTest::isAtFirstSite, robot.onCandidate));
 
         assertThat(fleet.awaitRollback(Duration.ofHours(2)).getCohortIdsList())
                 .isNotEmpty()
@@ -81,8 +80,8 @@ class RobotHoldTest {
     void floodThatGuardsHaveSeenGetsAReversal(boolean harmful) {
         flooded = true;
         startWatch(createSpec(), robot -> {});
-        holdRobots(FIRST_SITE);
-        setBehavior(robot -> harmUntilHeld(robot, FIRST_SITE, harmful && robot.onCandidate));
+        holdRobots(RobotHoldTest::isAtFirstSite);
+        setBehavior(robot -> harmUntilHeld(robot, RobotHoldTest::isAtFirstSite, harmful && robot.onCandidate));
 
         if (harmful) {
             assertThat(fleet.awaitRollback(Duration.ofMinutes(11)).getEvidence().getRule())
@@ -135,7 +134,7 @@ class RobotHoldTest {
     void holdWaitsForTheEndOfAFreeze() {
         startWatch(createSpec(), robot -> {});
         fleet.gate.setConditions(new Conditions(0, true, false, false, Set.of(0)));
-        holdRobots(FIRST_SITE);
+        holdRobots(RobotHoldTest::isAtFirstSite);
         fleet.runFor(Duration.ofMinutes(10));
         assertThat(heldRobotIds).hasSize(SITE_ROBOT_COUNT);
 
@@ -162,6 +161,10 @@ class RobotHoldTest {
         reportHolds();
         assertThat(fleet.runUntil(() -> fleet.gate.getSaved().stageIndex() == 1, Duration.ofHours(1)))
                 .isTrue();
+    }
+
+    private static boolean isAtFirstSite(int robotId) {
+        return robotId < SITE_ROBOT_COUNT;
     }
 
     private void startWatch(GateSpec.Builder spec, Consumer<RobotSecond> behavior) {
