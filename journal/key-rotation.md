@@ -29,3 +29,19 @@ predecessor: an agent of 9eedafde that enrolls mid-chain has only certificates, 
 - A controller that is cut off during the retirement still signs with its previous identity. The gateway now signs such an order again, since the sender could have signed any.
 - After the retirement of the node root alone, an enrollment hands out the new node root and the previous operator root. No version has both as current, so the anchor is a version that trusts both.
 - A site cache never connects to a gateway, and robots with new certificates would have kept it from downloading, and so from hearing of the rotation. It polls.
+
+## Measurements
+
+Three servers and 100 real agents in one process shared two cores, with 1,000 reports a second and a rollout at 100%. One server was killed during `trust rotate`: the leader in the first run,
+a follower in the second.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| `trust rotate`, including its 10 s wait for the dead node | 17 s | 17 s |
+| Until `trust status` then showed every robot as current | 12 s | 10 s |
+| `trust retire`; until every robot was current | 5 s; 27 s | 6 s; 29 s |
+| Robots that left the candidate, or enrolled again | 0 | 0 |
+| Reports stored | 117,074 of 117,100 after 8 s, and not read again | 161,300 of 161,300 |
+| `rollout rollback --wait` before; after the rotation | not run; 17 s | 21 s; 19 s |
+
+The two cores bound all of these times. The pacing of 100 to 200 renewals a second has not been measured on a large fleet: the robots of `koru sim run` do not renew, and so cannot follow.
