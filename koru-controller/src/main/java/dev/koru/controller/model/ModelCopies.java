@@ -175,7 +175,7 @@ public final class ModelCopies {
                         : Releases.getFileSizes(model).keySet().stream().map(ModelCopies::createFileProbe))
                 .distinct()
                 .toList();
-        return nodes.sendRequests(nodeName, ModelServices.NODE_MODELS, probes)
+        return nodes.sendRequests(nodeName, ModelServices.NODE_MODELS, probes, ModelChunk::getMaxRequestCount)
                 .thenApply(chunks -> selectCompleteModels(models, chunks).toList());
     }
 

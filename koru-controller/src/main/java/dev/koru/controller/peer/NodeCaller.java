@@ -1,5 +1,6 @@
 package dev.koru.controller.peer;
 
+import java.util.function.ToIntFunction;
 import com.google.protobuf.MessageLite;
 import dev.koru.runtime.AddressResolver;
 import dev.koru.runtime.Connection;
@@ -35,11 +36,17 @@ public final class NodeCaller {
      */
     public <Q extends MessageLite, R extends MessageLite> CompletableFuture<List<R>> sendRequests(
             String nodeName, Service<Q, R> service, List<Q> requests) {
+        return sendRequests(nodeName, service, requests, response -> 1);
+    }
+
+    /** Pipelines {@code requests}. {@code getWindow} returns how many may be unanswered after a response. */
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<List<R>> sendRequests(
+            String nodeName, Service<Q, R> service, List<Q> requests, ToIntFunction<R> getWindow) {
         Optional<NodeAddress> address = addresses.findAddress(nodeName);
         if (address.isEmpty() || requests.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }
-        return Futures.startOn(eventLoop, () -> new Exchange<>(address.get(), service, requests).result);
+        return Futures.startOn(eventLoop, () -> new Exchange<>(address.get(), service, requests, getWindow).result);
     }
 
     private final class Exchange<Q extends MessageLite, R extends MessageLite> implements ConnectionListener<R> {
@@ -48,9 +55,12 @@ public final class NodeCaller {
         private final List<R> responses = new ArrayList<>();
         private final Connection<Q> connection;
         private final DeadlineTimer timer;
+        private final ToIntFunction<R> getWindow;
+        private int sentCount;
 
-        Exchange(NodeAddress address, Service<Q, R> service, List<Q> requests) {
+        Exchange(NodeAddress address, Service<Q, R> service, List<Q> requests, ToIntFunction<R> getWindow) {
             this.requests = requests;
+            this.getWindow = getWindow;
             connection = network.connect(service, address, eventLoop, this);
             timer = new DeadlineTimer(eventLoop, connection::close);
             timer.setDelay(RESPONSE_TIMEOUT.toMillis());
@@ -58,13 +68,13 @@ public final class NodeCaller {
 
         @Override
         public void onOpen() {
-            sendNextRequest();
+            sendNextRequests(1);
         }
 
         @Override
         public void onMessage(R response) {
             responses.add(response);
-            sendNextRequest();
+            sendNextRequests(Math.max(1, getWindow.applyAsInt(response)));
         }
 
         @Override
@@ -73,12 +83,14 @@ public final class NodeCaller {
             result.complete(responses);
         }
 
-        private void sendNextRequest() {
+        private void sendNextRequests(int window) {
             if (responses.size() == requests.size()) {
                 connection.close();
             } else {
                 timer.setDelay(RESPONSE_TIMEOUT.toMillis());
-                connection.send(requests.get(responses.size()));
+                while (sentCount < Math.min(requests.size(), responses.size() + window)) {
+                    connection.send(requests.get(sentCount++));
+                }
             }
         }
     }
