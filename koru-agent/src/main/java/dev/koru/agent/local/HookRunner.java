@@ -61,6 +61,11 @@ public final class HookRunner {
         this.modelDirectory = modelDirectory;
     }
 
+    /** Returns what a log line adds to name the component. It is empty for the main one. */
+    String describeComponent() {
+        return componentName.equals(Components.MAIN_DISPLAY_NAME) ? "" : " of " + componentName;
+    }
+
     Hooks getHooks() {
         return hooks;
     }

@@ -50,6 +50,7 @@ public final class SocketControlProcess extends LocalControlProcess {
             Consumer<Boolean> attachmentListener) {}
 
     private final Options options;
+    private final String componentLabel;
     private final SafeStopHook safeStop;
     private final ModelChecker checker;
     private final DeadlineTimer attachTimer;
@@ -76,6 +77,7 @@ public final class SocketControlProcess extends LocalControlProcess {
                 eventLoop, () -> Objects.requireNonNull(listener).onAssignmentConfirmed());
         loadTimer = new DeadlineTimer(eventLoop, this::onLoadTimeout);
         this.options = options;
+        componentLabel = hookRunner.describeComponent();
         fallbackLoadTimer = new DeadlineTimer(eventLoop, this::onFallbackLoadTimeout);
         safeStop = new SafeStopHook(eventLoop, hookRunner, succeeded -> {});
         awaitingPreviousProcess = options.previouslyAttached();
@@ -216,7 +218,7 @@ public final class SocketControlProcess extends LocalControlProcess {
             }
             closeAttachment();
             Listener events = Objects.requireNonNull(listener);
-            LOG.warn("The control process exited without detaching, on model {}", digest);
+            LOG.warn("The control process{} exited without detaching, on model {}", componentLabel, digest);
             if (digest != null) {
                 events.onModelFailed(digest);
             }
@@ -329,7 +331,7 @@ public final class SocketControlProcess extends LocalControlProcess {
         if (Objects.equals(running.digest(), runningDigest)) {
             events.onAssignmentConfirmed();
         } else {
-            LOG.info("Running model: {}", Objects.requireNonNullElse(running.digest(), "none"));
+            LOG.info("Running model{}: {}", componentLabel, Objects.requireNonNullElse(running.digest(), "none"));
             runningDigest = running.digest();
             events.onModelRunning(runningDigest);
         }
