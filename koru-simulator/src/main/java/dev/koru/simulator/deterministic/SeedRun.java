@@ -1,5 +1,7 @@
 package dev.koru.simulator.deterministic;
 
+import dev.koru.simulator.history.Violations;
+import dev.koru.simulator.history.Rule;
 import com.google.protobuf.TextFormat;
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
@@ -50,6 +52,7 @@ public final class SeedRun {
     private static final int GATE_COUNT_SEED_INTERVAL = 5;
     private static final int ROTATION_SEED_INTERVAL = 7;
     private static final int COMPONENT_SEED_INTERVAL = 4;
+    private static final int REQUIREMENT_SEED_INTERVAL = 8;
     private static final List<String> OTHER_COMPONENTS = List.of("grasping", "navigation");
     private static final int SITE_OUTAGE_SEED_INTERVAL = 4;
     private static final Duration PROBE_FAULT_DURATION = Duration.ofMinutes(3);
@@ -68,6 +71,7 @@ public final class SeedRun {
     private final List<VirtualOperator> operators;
 
     private final List<String> otherComponents;
+    private Optional<VirtualRequirements> requirements = Optional.empty();
 
     private SeedRun(long seed, List<String> otherComponents) throws IOException {
         this.seed = seed;
@@ -149,6 +153,9 @@ public final class SeedRun {
         long endMillis = simulation.getTimeMillis() + random.nextLong(40_000, 240_000);
         if (!otherComponents.isEmpty()) {
             installComponents(endMillis);
+            if (seed % REQUIREMENT_SEED_INTERVAL > REQUIREMENT_SEED_INTERVAL / 2) {
+                promoteDependentModel();
+            }
         }
 
         long maxCommandGapMillis = simulation.choose(List.of(3000L, 12_000L, 40_000L));
@@ -188,6 +195,13 @@ public final class SeedRun {
                 });
     }
 
+    /** From now on, the models of the third component require those of the second. */
+    private void promoteDependentModel() {
+        requirements = Optional.of(new VirtualRequirements(client, operators.get(1), operators.get(2)));
+        operators.stream().skip(1).forEach(each -> retryCommand("promote a model", each::promoteModel));
+        simulation.runFor(Duration.ofSeconds(10));
+    }
+
     private VirtualOperator chooseOperator() {
         return operators.size() == 1 ? operator : simulation.choose(operators);
     }
@@ -196,6 +210,7 @@ public final class SeedRun {
     private void runWatch(FaultSchedule faults) {
         waitUntil("recover every member", RECOVERY_TIMEOUT, this::hasRecovered);
         AtomicReference<VirtualModel> promoted = new AtomicReference<>(VirtualModel.INSTALLED);
+        requirements.ifPresent(VirtualRequirements::stopRequiring);
         VirtualOperator promoter = chooseOperator();
         retryCommand("promote a model", () -> promoted.set(promoter.promoteModel()));
         VirtualModel model = Objects.requireNonNull(promoted.get());
@@ -222,6 +237,7 @@ public final class SeedRun {
             FaultCatalog catalog = new FaultCatalog(simulation, cluster, fleet);
             Runnable unused = cluster.hasRegions() ? catalog.loseRegion() : catalog.stopNode();
         }
+        requirements.ifPresent(VirtualRequirements::stopRequiring);
         Map<VirtualOperator, VirtualModel> models = new LinkedHashMap<>();
         // A bad model of one component must not run beside the good ones of the others.
         operators.stream()
@@ -315,9 +331,14 @@ public final class SeedRun {
                 faults.listOutages(),
                 totals,
                 endMillis);
-        List<String> failures =
-                new ArrayList<>(HistoryChecker.checkHistory(history, operator.getComponentsByDigest(), BOUNDS)
-                        .getExamples());
+        Violations violations = HistoryChecker.checkHistory(history, operator.getComponentsByDigest(), BOUNDS);
+        if (requirements.isPresent()) {
+            // A required component waits without a model, and a dependent switches without a decision about its own.
+            violations.discardRule(Rule.ROBOT_STOPPED);
+            violations.discardRule(Rule.SWITCH_WITHOUT_DECISION);
+        }
+        List<String> failures = new ArrayList<>(violations.getExamples());
+        requirements.ifPresent(present -> robots.forEach(robot -> failures.addAll(present.findViolations(robot))));
         if (!faults.includesWallClockJumps()) {
             Interval window = new Interval(0, endMillis);
             robots.forEach(robot -> listComponentHistories(robot)

@@ -1,5 +1,7 @@
 package dev.koru.simulator.deterministic;
 
+import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.protocol.Requirements;
 import dev.koru.api.model.ModelRegistration;
 import dev.koru.protocol.Components;
 import dev.koru.protocol.ModelDigests;
@@ -35,12 +37,25 @@ record VirtualModel(String component, int number) {
     }
 
     ModelRegistration createRegistration(Identity operator) {
+        return createRegistration(operator, createManifest().build());
+    }
+
+    /** Returns the digest and the component, to which the caller can add a version and requirements. */
+    ModelManifest.Builder createManifest() {
+        return ModelManifest.newBuilder().setDigest(getDigest()).setComponent(component);
+    }
+
+    ModelRegistration createRegistration(Identity operator, ModelManifest manifest) {
         return new ModelRegistration(
-                        getName(),
-                        getDigest(),
-                        getContent().length,
-                        SharedCredentials.signModel(getDigest(), operator),
-                        number == 0)
-                .withComponent(component.equals(Components.MAIN) ? null : component);
+                getName(),
+                getDigest(),
+                getContent().length,
+                SharedCredentials.signModel(Requirements.formatSignedText(manifest), operator),
+                number == 0,
+                false,
+                0,
+                component.equals(Components.MAIN) ? null : component,
+                manifest.getVersion() == 0 ? null : manifest.getVersion(),
+                manifest.getRequiredVersionsCount() == 0 ? null : String.join(",", Requirements.formatRequirements(manifest)));
     }
 }

@@ -1,5 +1,7 @@
 package dev.koru.simulator.deterministic;
 
+import dev.koru.protocol.wire.ModelManifest;
+import java.util.function.UnaryOperator;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
@@ -56,6 +58,7 @@ final class VirtualOperator {
     private final String component;
     private final Map<String, Long> revocationMillis = new HashMap<>();
 
+    private UnaryOperator<ModelManifest.Builder> declaration = UnaryOperator.identity();
     private int modelCount;
     private int remainingNodeChanges;
 
@@ -93,8 +96,17 @@ final class VirtualOperator {
                 .toList();
     }
 
+    /** Lets {@code newDeclaration} add a version and requirements to each further model. */
+    void setDeclaration(UnaryOperator<ModelManifest.Builder> newDeclaration) {
+        declaration = newDeclaration;
+    }
+
     String getComponent() {
         return component;
+    }
+
+    int getModelCount() {
+        return modelCount;
     }
 
     /** Has the operator key and the operator machine's network. */
@@ -331,8 +343,9 @@ final class VirtualOperator {
 
     void registerModel(VirtualModel model) {
         componentsByDigest.put(model.getDigest(), model.component());
+        ModelManifest manifest = declaration.apply(model.createManifest()).build();
         client.mutate((api, context) -> api.models()
-                .openUpload(model.createRegistration(suspender.operator()))
+                .openUpload(model.createRegistration(suspender.operator(), manifest))
                 .thenCompose(
                         upload -> upload.write(model.getContent()).thenCompose(written -> upload.commit(context))));
     }
