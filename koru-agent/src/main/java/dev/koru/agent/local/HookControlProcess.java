@@ -444,7 +444,10 @@ public final class HookControlProcess extends LocalControlProcess {
         previousRevertRunning = false;
         switchPending = false;
         fallbackRunning = Objects.equals(selectedDigest, assignment.fallbackDigest());
-        LOG.info("Running model{}: {}", hookRunner.describeComponent(), Objects.requireNonNullElse(selectedDigest, "none"));
+        LOG.info(
+                "Running model{}: {}",
+                hookRunner.describeComponent(),
+                Objects.requireNonNullElse(selectedDigest, "none"));
         Objects.requireNonNull(listener).onModelRunning(selectedDigest);
     }
 

@@ -1,6 +1,5 @@
 package dev.koru.controller.peer;
 
-import java.util.function.ToIntFunction;
 import com.google.protobuf.MessageLite;
 import dev.koru.runtime.AddressResolver;
 import dev.koru.runtime.Connection;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
 
 /** Sends requests to one node, as opposed to a leader, on a temporary connection. Thread-safe. */
 public final class NodeCaller {

@@ -1,7 +1,5 @@
 package dev.koru.simulator.deterministic;
 
-import dev.koru.simulator.history.Violations;
-import dev.koru.simulator.history.Rule;
 import com.google.protobuf.TextFormat;
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
@@ -20,6 +18,8 @@ import dev.koru.simulator.history.ExactTimelines;
 import dev.koru.simulator.history.History;
 import dev.koru.simulator.history.HistoryChecker;
 import dev.koru.simulator.history.Interval;
+import dev.koru.simulator.history.Rule;
+import dev.koru.simulator.history.Violations;
 import dev.koru.simulator.wire.RobotHistory;
 import dev.koru.testkit.Simulation;
 import java.io.IOException;

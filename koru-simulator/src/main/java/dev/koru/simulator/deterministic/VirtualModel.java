@@ -1,10 +1,10 @@
 package dev.koru.simulator.deterministic;
 
-import dev.koru.protocol.wire.ModelManifest;
-import dev.koru.protocol.Requirements;
 import dev.koru.api.model.ModelRegistration;
 import dev.koru.protocol.Components;
 import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.Requirements;
+import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.security.Identity;
 import java.nio.charset.StandardCharsets;
 
@@ -56,6 +56,8 @@ record VirtualModel(String component, int number) {
                 0,
                 component.equals(Components.MAIN) ? null : component,
                 manifest.getVersion() == 0 ? null : manifest.getVersion(),
-                manifest.getRequiredVersionsCount() == 0 ? null : String.join(",", Requirements.formatRequirements(manifest)));
+                manifest.getRequiredVersionsCount() == 0
+                        ? null
+                        : String.join(",", Requirements.formatRequirements(manifest)));
     }
 }

@@ -1,7 +1,5 @@
 package dev.koru.simulator.deterministic;
 
-import dev.koru.protocol.wire.ModelManifest;
-import java.util.function.UnaryOperator;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
@@ -22,6 +20,7 @@ import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.api.rollout.StageSpec;
 import dev.koru.cluster.RolloutSuspender;
 import dev.koru.protocol.Components;
+import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.runtime.Environment;
 import dev.koru.security.Identity;
 import dev.koru.simulator.history.DecisionLog;
@@ -37,6 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

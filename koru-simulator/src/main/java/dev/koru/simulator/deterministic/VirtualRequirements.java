@@ -35,7 +35,8 @@ final class VirtualRequirements {
 
     private int findPromotedVersion(String component) {
         return client.call(api -> api.rollouts().listRollouts()).stream()
-                .filter(rollout -> rollout.state() == RolloutState.PROMOTED && rollout.component().equals(component))
+                .filter(rollout -> rollout.state() == RolloutState.PROMOTED
+                        && rollout.component().equals(component))
                 .mapToInt(rollout -> modelsById
                         .getOrDefault(ModelDigests.toModelId(rollout.modelDigest()), ModelManifest.getDefaultInstance())
                         .getVersion())

@@ -23,12 +23,14 @@ import org.jspecify.annotations.Nullable;
  * @param outageCount the uplink outages that site nodes watched in all trials; {@code holdCount} of them caused a hold
  * @param alarmCounts the first rollback of each trial, by stage, scope kind and metric
  * @param ruleCounts the same by rule
+ * @param componentRollbackCounts the trials with a rollback of each component that had one
  */
 public record EvaluationSummary(
         String scenario,
         int trialCount,
         int rollbackCount,
         int falseRollbackCount,
+        int wrongComponentCount,
         int promotionCount,
         int heldCount,
         int harmedCount,
@@ -53,7 +55,8 @@ public record EvaluationSummary(
         int outageCount,
         int holdCount,
         Map<String, Integer> alarmCounts,
-        Map<String, Integer> ruleCounts) {
+        Map<String, Integer> ruleCounts,
+        Map<String, Integer> componentRollbackCounts) {
 
     public static EvaluationSummary summarizeTrials(String scenarioName, List<TrialResult> results) {
         int rollbackCount = countMatches(results, result -> !result.rollbacks().isEmpty());
@@ -69,6 +72,7 @@ public record EvaluationSummary(
                 results.size(),
                 rollbackCount,
                 countMatches(results, TrialResult::hasFalseRollback),
+                countMatches(results, TrialResult::wrongComponent),
                 countMatches(results, TrialResult::promoted),
                 countMatches(
                         results,
@@ -95,7 +99,8 @@ public record EvaluationSummary(
                 costs.stream().mapToInt(Costs::outageCount).sum(),
                 costs.stream().mapToInt(Costs::holdCount).sum(),
                 countFirstRollbacks(results, Rollback::label),
-                countFirstRollbacks(results, Rollback::rule));
+                countFirstRollbacks(results, Rollback::rule),
+                countRollbacksByComponent(results));
     }
 
     private static <T> int countMatches(List<T> items, Predicate<T> condition) {
@@ -126,6 +131,15 @@ public record EvaluationSummary(
         results.stream()
                 .flatMap(result -> result.rollbacks().stream().limit(1))
                 .forEach(rollback -> counts.merge(key.apply(rollback), 1, Integer::sum));
+        return counts;
+    }
+
+    private static Map<String, Integer> countRollbacksByComponent(List<TrialResult> results) {
+        Map<String, Integer> counts = new TreeMap<>();
+        results.stream()
+                .flatMap(result ->
+                        result.rollbacks().stream().map(Rollback::component).distinct())
+                .forEach(component -> counts.merge(component, 1, Integer::sum));
         return counts;
     }
 }

@@ -4,13 +4,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The end of one trial. A time is infinite if its event did not occur.
+ * The end of one trial. A time is infinite if its event did not occur. Times and costs are those of the harmful component, or else of
+ * the first.
  *
  * @param rollbacks the final rollbacks in any scope; probes and undecided probes are none
  * @param promoted whether the gate passed every stage that the trial runs, before any rollback
  * @param passSeconds for each stage that started, the time from its start until the gate would advance
  * @param fullExposureSeconds the time from the start of the rollout to the decision to run the candidate everywhere
  * @param harm null if no harmful effect applied to any robot
+ * @param wrongComponent whether a harmless component was rolled back beside a harmful one
  */
 public record TrialResult(
         List<Rollback> rollbacks,
@@ -18,7 +20,8 @@ public record TrialResult(
         List<Double> passSeconds,
         double fullExposureSeconds,
         @Nullable Harm harm,
-        Costs costs) {
+        Costs costs,
+        boolean wrongComponent) {
 
     /**
      * One rollback.
@@ -27,7 +30,7 @@ public record TrialResult(
      * @param rule the gate's rule that decided it
      * @param isFalse whether none of its cohorts had been harmed
      */
-    public record Rollback(String label, String rule, boolean isFalse) {}
+    public record Rollback(String component, String label, String rule, boolean isFalse) {}
 
     /**
      * The course of the harm. Times count from the moment at which a harmful effect first applied to a robot.

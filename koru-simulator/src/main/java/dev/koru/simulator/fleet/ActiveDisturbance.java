@@ -73,8 +73,10 @@ final class ActiveDisturbance {
         return entry.isEffect();
     }
 
-    boolean preventsLoading(int robot) {
-        return disturbance.kind() == Kind.LOAD_FAILURE && selectedRobots.get(robot);
+    boolean preventsLoading(int robot, int component) {
+        return component == entry.componentIndex()
+                && disturbance.kind() == Kind.LOAD_FAILURE
+                && selectedRobots.get(robot);
     }
 
     /** Returns the probability that this disturbance, if it is of {@code kind}, acts on an incident. */
@@ -86,8 +88,13 @@ final class ActiveDisturbance {
         return appliesTo(robot, metric) ? modifier.factor : 1;
     }
 
-    void onModelSwitched(int robot) {
-        if (selectedRobots.get(robot)) {
+    /** Returns whether the disturbance keeps the robot frozen although it switches the model of {@code component}. */
+    boolean keepsFrozen(int robot, int component) {
+        return disturbance.kind() == Kind.FREEZE && activeRobots.get(robot) && component != entry.componentIndex();
+    }
+
+    void onModelSwitched(int robot, int component) {
+        if (selectedRobots.get(robot) && (component == entry.componentIndex() || component == entry.partnerIndex())) {
             if (activeRobots.get(robot) && !disturbance.carryOver().isZero()) {
                 carryOverEndSeconds[robot] =
                         state.timeline().getNowSeconds() + Sampling.toSeconds(disturbance.carryOver());
@@ -119,8 +126,8 @@ final class ActiveDisturbance {
 
     private void trackModelAge(int robot) {
         refreshRobot(robot);
-        refreshRobotAt(robot, state.robots().getSwitchSeconds(robot) + minAgeSeconds);
-        refreshRobotAt(robot, state.robots().getSwitchSeconds(robot) + maxAgeSeconds);
+        refreshRobotAt(robot, state.robots().getSwitchSeconds(robot, entry.componentIndex()) + minAgeSeconds);
+        refreshRobotAt(robot, state.robots().getSwitchSeconds(robot, entry.componentIndex()) + maxAgeSeconds);
     }
 
     private void refreshRobotAt(int robot, double timeSeconds) {
@@ -131,16 +138,18 @@ final class ActiveDisturbance {
 
     private void refreshRobot(int robot) {
         double nowSeconds = state.timeline().getNowSeconds();
-        double switchSeconds = state.robots().getSwitchSeconds(robot);
-        boolean modelMatches =
-                state.robots().isCandidateRunning(robot) ? !disturbance.oldModelOnly() : !entry.isEffect();
+        double switchSeconds = state.robots().getSwitchSeconds(robot, entry.componentIndex());
+        boolean onCandidate = state.robots().isCandidateRunning(robot, entry.componentIndex())
+                && state.robots().isCandidateRunning(robot, entry.partnerIndex());
+        boolean modelMatches = onCandidate ? !disturbance.oldModelOnly() : !entry.isEffect();
         boolean ageMatches = nowSeconds >= switchSeconds + minAgeSeconds && nowSeconds < switchSeconds + maxAgeSeconds;
         boolean active = !ended && ((modelMatches && ageMatches) || nowSeconds < carryOverEndSeconds[robot]);
         if (active != activeRobots.get(robot)) {
             activeRobots.set(robot, active);
             generations[robot]++;
             if (active && entry.isHarmful()) {
-                listener.onHarmStarted(state.timeline().getNowMillis(), toFleetIndex(robot));
+                listener.onHarmStarted(state.timeline().getNowMillis(), toFleetIndex(robot), entry.componentIndex());
+                listener.onHarmStarted(state.timeline().getNowMillis(), toFleetIndex(robot), entry.partnerIndex());
             }
             applyToRobot(robot, active);
         }
@@ -204,7 +213,7 @@ final class ActiveDisturbance {
 
     private void failRobot(int robot) {
         if (disturbance.kind() == Kind.CRASH) {
-            listener.onCrash(state.timeline().getNowMillis(), toFleetIndex(robot));
+            listener.onCrash(state.timeline().getNowMillis(), toFleetIndex(robot), entry.componentIndex());
             return;
         }
         state.robots().setFrozen(robot, true);

@@ -9,6 +9,7 @@ import dev.koru.simulator.scenario.Scenario;
 import dev.koru.simulator.scenario.ScenarioException;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -29,6 +30,11 @@ public final class FleetModel {
     private final long runSeed;
     private final long startSeconds;
 
+    /** Null unless this is one component's part of a run. */
+    private final @Nullable Selection selection;
+
+    private record Selection(int componentIndex, boolean hasDrawnHarm) {}
+
     /** What all runs of a fleet share. */
     private record Fleet(
             Scenario scenario,
@@ -44,6 +50,15 @@ public final class FleetModel {
         this.fleet = fleet;
         runSeed = Sampling.deriveSeed(fleet.seed(), streamName, index);
         startSeconds = fleet.historyStartSeconds() + secondsSinceHistoryStart;
+        selection = null;
+    }
+
+    private FleetModel(FleetModel run, Selection selection) {
+        fleet = run.fleet;
+        int index = selection.componentIndex();
+        runSeed = index == 0 ? run.runSeed : Sampling.deriveSeed(run.runSeed, "component", index);
+        startSeconds = run.startSeconds;
+        this.selection = selection;
     }
 
     public static FleetModel create(Scenario scenario, long seed) {
@@ -69,6 +84,30 @@ public final class FleetModel {
     /** Returns an independent run of the same fleet that starts at the end of the history. */
     public FleetModel deriveTrial(long trialIndex) {
         return new FleetModel(fleet, "trial", trialIndex, fleet.historySeconds());
+    }
+
+    /** Returns this run for one component's rollout, with its own effects and random streams. One component has the drawn harm. */
+    public FleetModel selectComponent(int index) {
+        int harmedIndex = Sampling.createRandom(runSeed, "harmed component", 0)
+                .nextInt(getScenario().listComponents().size());
+        return new FleetModel(this, new Selection(index, index == harmedIndex));
+    }
+
+    /** Returns 0 unless a component is selected. */
+    public int getComponentIndex() {
+        return selection == null ? 0 : selection.componentIndex();
+    }
+
+    /** Returns the effects of the selected component, or else all. */
+    public List<Disturbance> listEffects() {
+        return getScenario().effects().stream()
+                .filter(effect -> selection == null
+                        || getScenario().getComponentIndex(effect.component()) == selection.componentIndex())
+                .toList();
+    }
+
+    boolean hasDrawnHarm() {
+        return selection == null || selection.hasDrawnHarm();
     }
 
     FleetModel deriveHistoryDay(int day) {

@@ -6,10 +6,12 @@ import dev.koru.simulator.scenario.Evaluation;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * Stands in for agents, links and gateways in virtual time: runs a set of sites, switches their robots, and tells a
- * {@link HealthSink} what their reports would show. One thread drives it.
+ * {@link HealthSink} what their reports would show. It has the models of one component, and shares its sites and its clock with
+ * the feeds of the others. One thread drives them.
  *
  * <p>A signal is sent at the end of the second in which it occurs. The cost is proportional to the number of events and
  * cohorts, not to the number of robot-seconds.
@@ -20,11 +22,12 @@ public final class ReportFeed {
 
     private final FleetLayout layout;
     private final Evaluation.Field field;
-    private final long nominalStageSeconds;
+    private final FeedGroup group;
+    private final int componentIndex;
     private final long startMillis;
     private final int sumIntervalSeconds;
     private final HealthSink sink;
-    private final SecondScheduler scheduler = new SecondScheduler();
+    private final SecondScheduler scheduler;
     private final SiteGroup sites;
     private final CohortSampler sampler;
     private final ReportDelivery delivery;
@@ -33,7 +36,6 @@ public final class ReportFeed {
     private final SplittableRandom congestionRandom;
     private final BitSet stalledSites = new BitSet();
     private final int[] stallEndSeconds;
-    private long nextStageNuisanceSeconds;
 
     /**
      * Starts {@code siteList} at {@code startMillis} on the sink's clock and reports the state of each robot.
@@ -42,15 +44,21 @@ public final class ReportFeed {
      */
     public ReportFeed(
             FleetModel model, List<Site> siteList, long startMillis, int sumIntervalSeconds, HealthSink target) {
+        this(new FeedGroup(model, siteList), model, startMillis, sumIntervalSeconds, target);
+        group.startSites();
+    }
+
+    private ReportFeed(FeedGroup group, FleetModel model, long startMillis, int sumIntervalSeconds, HealthSink target) {
+        this.group = group;
+        componentIndex = model.getComponentIndex();
+        scheduler = group.scheduler;
         this.layout = model.getLayout();
         this.startMillis = startMillis;
         this.sumIntervalSeconds = sumIntervalSeconds;
         field = model.getScenario().evaluation().field();
-        nominalStageSeconds = model.getScenario().nuisance().stageDuration().toSeconds();
-        nextStageNuisanceSeconds = nominalStageSeconds;
         int maxDelaySeconds = (int) field.maxReportDelay().toSeconds();
         sink = maxDelaySeconds > 0 ? new DelayedSink(model, maxDelaySeconds, target) : target;
-        sites = new SiteGroup(model, siteList, scheduler);
+        sites = group.sites;
         sampler = new CohortSampler(model, sites, scheduler, sink);
         delivery = new ReportDelivery(layout.getRobotCount(), scheduler, sink, sampler);
         exposure = new Exposure(layout.getRobotCount());
@@ -58,8 +66,27 @@ public final class ReportFeed {
         congestionRandom = Sampling.createRandom(model.getRunSeed(), "congestion", 0);
         stallEndSeconds = new int[layout.getSites().size()];
         sink.advanceTime(startMillis);
-        sites.startSites(agents);
-        for (Site site : siteList) {
+        group.addFeed(this);
+    }
+
+    /** Starts all sites with one feed for each of the scenario's components, whose sinks are {@code targets}. */
+    public static List<ReportFeed> createFeeds(
+            FleetModel model, long startMillis, int sumIntervalSeconds, List<HealthSink> targets) {
+        FeedGroup group = new FeedGroup(model, model.getLayout().getSites());
+        List<ReportFeed> feeds = IntStream.range(0, targets.size())
+                .mapToObj(index -> new ReportFeed(
+                        group, model.selectComponent(index), startMillis, sumIntervalSeconds, targets.get(index)))
+                .toList();
+        group.startSites();
+        return feeds;
+    }
+
+    VirtualAgents getAgents() {
+        return agents;
+    }
+
+    void startRobots() {
+        for (Site site : sites.getSites()) {
             for (int robot = site.firstRobot(); robot < site.firstRobot() + site.robotCount(); robot++) {
                 delivery.startRobot(robot, sites.getSimulation(site.index()).isWorking(robot));
             }
@@ -91,9 +118,14 @@ public final class ReportFeed {
                 .sum();
     }
 
+    /** Only the stages of the first component bring their own nuisance. */
     public void startStage(StageScript script) {
-        sites.getSites().forEach(site -> getSimulation(site.index()).startStage(script));
-        nextStageNuisanceSeconds = getElapsedSeconds() + nominalStageSeconds;
+        if (componentIndex == 0) {
+            sites.getSites().forEach(site -> getSimulation(site.index()).startStage(script));
+            group.postponeStageNuisance();
+        } else {
+            sites.getSites().forEach(site -> getSimulation(site.index()).scheduleDisturbances(script, 0));
+        }
     }
 
     /** Tells the robots of a cohort to switch to the candidate or to the old model. */
@@ -110,7 +142,9 @@ public final class ReportFeed {
                     / site.robotCount();
             int seconds = Math.max(0, stallEndSeconds[site.index()] - getElapsedSeconds())
                     + (int) (addedSeconds + congestionRandom.nextDouble());
-            stallSite(site, Math.min(seconds, MAX_CONGESTION_FACTOR * congestionSeconds));
+            group.getFeeds()
+                    .forEach(
+                            feed -> feed.stallSite(site, Math.min(seconds, MAX_CONGESTION_FACTOR * congestionSeconds)));
         }
     }
 
@@ -134,14 +168,17 @@ public final class ReportFeed {
         agents.promoteCandidate();
     }
 
+    /** Also advances the feeds of the other components. */
     public void advanceOneSecond() {
-        // Switches that take no time were scheduled after the previous second's actions ran.
-        scheduler.runDueActions();
-        scheduler.startNextSecond();
-        int nowSeconds = getElapsedSeconds();
+        group.advanceOneSecond();
+    }
+
+    void startSecond() {
         sink.advanceTime(getTimeMillis());
-        sites.runDueEvents();
-        scheduler.runDueActions();
+    }
+
+    void runPeriodicTasks() {
+        int nowSeconds = getElapsedSeconds();
         if (nowSeconds % sumIntervalSeconds == 0) {
             for (Site site : sites.getSites()) {
                 if (!stalledSites.get(site.index())) {
@@ -153,22 +190,16 @@ public final class ReportFeed {
             sites.getSites()
                     .forEach(site -> stallSite(site, (int) field.fleetStall().toSeconds()));
         }
-        if (nowSeconds >= nextStageNuisanceSeconds) {
-            startStageNuisance();
-        }
+    }
+
+    void finishSecond() {
         sink.finishSecond(this);
     }
 
     /** Starts a part of the history, {@code elapsedSeconds} after the start of {@code script}. */
     void startHistory(StageScript script, double elapsedSeconds) {
-        startStageNuisance();
+        group.startStageNuisance();
         sites.getSites().forEach(site -> getSimulation(site.index()).scheduleDisturbances(script, elapsedSeconds));
-    }
-
-    /** The once-per-stage nuisance recurs in the history, in long stages and in the watch. */
-    private void startStageNuisance() {
-        sites.getSites().forEach(site -> getSimulation(site.index()).startStageNuisance(-1));
-        nextStageNuisanceSeconds = getElapsedSeconds() + nominalStageSeconds;
     }
 
     private void stallSite(Site site, int seconds) {

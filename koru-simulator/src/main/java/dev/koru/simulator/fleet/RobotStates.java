@@ -16,8 +16,10 @@ final class RobotStates {
     final SiteListener listener;
     private final boolean[] idle;
     private final boolean[] frozen;
-    private final boolean[] onCandidate;
-    private final double[] switchSeconds;
+    /** By component and robot, as is {@link #switchSeconds}. */
+    private final boolean[][] onCandidate;
+
+    private final double[][] switchSeconds;
     private final int[] linkFaultCounts;
     private final byte[] shutdownCounts;
     /** The number of reasons for which a robot does not work. Idling and each shutdown count as one. */
@@ -35,9 +37,10 @@ final class RobotStates {
         this.listener = listener;
         idle = new boolean[site.robotCount()];
         frozen = new boolean[site.robotCount()];
-        onCandidate = new boolean[site.robotCount()];
-        switchSeconds = new double[site.robotCount()];
-        Arrays.fill(switchSeconds, INITIAL_SWITCH_SECONDS);
+        int componentCount = model.getScenario().listComponents().size();
+        onCandidate = new boolean[componentCount][site.robotCount()];
+        switchSeconds = new double[componentCount][site.robotCount()];
+        Arrays.stream(switchSeconds).forEach(seconds -> Arrays.fill(seconds, INITIAL_SWITCH_SECONDS));
         shutdownCounts = new byte[site.robotCount()];
         pauseCounts = new short[site.robotCount()];
         linkFaultCounts = new int[site.robotCount()];
@@ -62,18 +65,17 @@ final class RobotStates {
         return isWorking(robot) && !frozen[robot];
     }
 
-    boolean isCandidateRunning(int robot) {
-        return onCandidate[robot];
+    boolean isCandidateRunning(int robot, int component) {
+        return onCandidate[component][robot];
     }
 
-    double getSwitchSeconds(int robot) {
-        return switchSeconds[robot];
+    double getSwitchSeconds(int robot, int component) {
+        return switchSeconds[component][robot];
     }
 
-    void switchModel(int robot, boolean toCandidate) {
-        onCandidate[robot] = toCandidate;
-        switchSeconds[robot] = timeline.getNowSeconds();
-        setFrozen(robot, false);
+    void switchModel(int robot, int component, boolean toCandidate) {
+        onCandidate[component][robot] = toCandidate;
+        switchSeconds[component][robot] = timeline.getNowSeconds();
     }
 
     boolean isFrozen(int robot) {

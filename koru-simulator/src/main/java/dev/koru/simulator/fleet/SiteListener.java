@@ -17,7 +17,7 @@ public interface SiteListener {
     void onFrozenChanged(long timeMillis, int robotIndex, boolean frozen);
 
     /** The control process crashed. The driver calls {@link SiteSimulation#setCandidateRunning} if the robot reverts. */
-    void onCrash(long timeMillis, int robotIndex);
+    void onCrash(long timeMillis, int robotIndex, int componentIndex);
 
     /** The agent and the control process died together, and run again now. The robot was frozen meanwhile. */
     default void onRestarted(long timeMillis, int robotIndex) {}
@@ -29,7 +29,7 @@ public interface SiteListener {
     default void onUplinkOutage(int siteIndex, boolean started) {}
 
     /** A harmful effect starts to apply to the robot. */
-    default void onHarmStarted(long timeMillis, int robotIndex) {}
+    default void onHarmStarted(long timeMillis, int robotIndex, int componentIndex) {}
 
     /** A disturbance changed the robot's completions or measured values. */
     default void onDenseFactorsChanged(long timeMillis, int robotIndex) {}

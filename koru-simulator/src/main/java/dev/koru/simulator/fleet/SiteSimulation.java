@@ -114,24 +114,31 @@ public final class SiteSimulation {
 
     /** Records which model a robot really runs. A change of model ends a freeze. */
     public void setCandidateRunning(int robotIndex, boolean running) {
+        setCandidateRunning(robotIndex, 0, running);
+    }
+
+    void setCandidateRunning(int robotIndex, int component, boolean running) {
         int robot = robotIndex - firstRobot;
-        if (robots.isCandidateRunning(robot) != running) {
+        if (robots.isCandidateRunning(robot, component) != running) {
             consumeHazard(timeline.getNowSeconds());
-            robots.switchModel(robot, running);
+            robots.switchModel(robot, component, running);
+            if (robots.isFrozen(robot) && disturbances.stream().noneMatch(each -> each.keepsFrozen(robot, component))) {
+                robots.setFrozen(robot, false);
+            }
             for (ActiveDisturbance disturbance : disturbances) {
-                disturbance.onModelSwitched(robot);
+                disturbance.onModelSwitched(robot, component);
             }
         }
     }
 
     public boolean isCandidateRunning(int robotIndex) {
-        return robots.isCandidateRunning(robotIndex - firstRobot);
+        return robots.isCandidateRunning(robotIndex - firstRobot, 0);
     }
 
     /** Returns false if an effect makes the candidate fail to load on the robot. */
-    public boolean canLoadCandidate(int robotIndex) {
+    public boolean canLoadCandidate(int robotIndex, int component) {
         for (ActiveDisturbance disturbance : disturbances) {
-            if (disturbance.preventsLoading(robotIndex - firstRobot)) {
+            if (disturbance.preventsLoading(robotIndex - firstRobot, component)) {
                 return false;
             }
         }

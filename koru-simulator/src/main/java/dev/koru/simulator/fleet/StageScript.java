@@ -23,8 +23,18 @@ public final class StageScript {
     private final int faultyCanaryRobot;
     private final Duration skippedTime;
 
-    /** A disturbance and the fleet-wide indexes of its robots. */
-    record Entry(Disturbance disturbance, boolean isEffect, boolean isHarmful, BitSet robots) {
+    /**
+     * A disturbance and the fleet-wide indexes of its robots.
+     *
+     * @param partnerIndex the second component whose candidate an effect needs, or else {@code componentIndex}
+     */
+    record Entry(
+            Disturbance disturbance,
+            boolean isEffect,
+            boolean isHarmful,
+            BitSet robots,
+            int componentIndex,
+            int partnerIndex) {
         String describe(Cohort firstCohort) {
             return String.format(
                     Locale.ROOT,
@@ -62,15 +72,15 @@ public final class StageScript {
         Selector selector = new Selector(model, canaryCohorts, random);
         List<Entry> entries = new ArrayList<>();
         for (boolean isEffect : new boolean[] {true, false}) {
-            for (Disturbance disturbance : isEffect ? scenario.effects() : scenario.scriptedNuisance()) {
-                if (disturbance.stage() == stageNumber) {
+            for (Disturbance disturbance : isEffect ? model.listEffects() : scenario.scriptedNuisance()) {
+                if (disturbance.stage() == stageNumber && (isEffect || model.getComponentIndex() == 0)) {
                     entries.add(selector.createEntry(disturbance, isEffect, selector.selectCohorts(disturbance)));
                 }
             }
         }
         Optional<DrawnEffect> drawnEffect = DrawnEffect.drawEffect(model);
         drawnEffect
-                .filter(effect -> effect.disturbance().stage() == stageNumber)
+                .filter(effect -> model.hasDrawnHarm() && effect.disturbance().stage() == stageNumber)
                 .ifPresent(effect -> {
                     entries.add(selector.createEntry(effect.disturbance(), true, effect.cohorts()));
                     effect.findOutage(model)
@@ -115,6 +125,14 @@ public final class StageScript {
         BitSet robots = new BitSet();
         entries.stream().filter(Entry::isHarmful).forEach(entry -> robots.or(entry.robots()));
         return robots;
+    }
+
+    /** Returns the components whose candidates take part in the harmful effects. */
+    public IntStream streamHarmfulComponents() {
+        return entries.stream()
+                .filter(Entry::isHarmful)
+                .flatMapToInt(entry -> IntStream.of(entry.componentIndex(), entry.partnerIndex()))
+                .distinct();
     }
 
     /** Passes the onset and the robots of each exclusion to {@code action}. */
@@ -205,7 +223,11 @@ public final class StageScript {
                     disturbance,
                     isEffect,
                     isEffect && model.getScenario().isHarmful(disturbance),
-                    disturbance.link() == Link.UPLINK ? model.getLayout().expandToSites(robots) : robots);
+                    disturbance.link() == Link.UPLINK ? model.getLayout().expandToSites(robots) : robots,
+                    model.getComponentIndex(),
+                    disturbance.withComponent() == null
+                            ? model.getComponentIndex()
+                            : model.getScenario().getComponentIndex(disturbance.withComponent()));
         }
 
         /** Returns false for a change of metrics that the cohort does not report. */

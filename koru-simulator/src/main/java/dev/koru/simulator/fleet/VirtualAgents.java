@@ -22,6 +22,7 @@ final class VirtualAgents implements SiteListener {
     private static final double MIN_DRAWN_SWITCH_RATIO = 0.8;
 
     private final FleetLayout layout;
+    private final int component;
     private final SiteGroup sites;
     private final SecondScheduler scheduler;
     private final ReportDelivery delivery;
@@ -37,6 +38,7 @@ final class VirtualAgents implements SiteListener {
     VirtualAgents(
             FleetModel model, SiteGroup sites, SecondScheduler scheduler, ReportDelivery delivery, Exposure exposure) {
         this.layout = model.getLayout();
+        component = model.getComponentIndex();
         this.sites = sites;
         this.scheduler = scheduler;
         this.delivery = delivery;
@@ -103,7 +105,7 @@ final class VirtualAgents implements SiteListener {
     }
 
     @Override
-    public void onCrash(long timeMillis, int robot) {
+    public void onCrash(long timeMillis, int robot, int componentIndex) {
         if (!delivery.hasAnyFlag(robot, ON_CANDIDATE)) {
             delivery.addCrash(robot, false);
             return;
@@ -127,7 +129,7 @@ final class VirtualAgents implements SiteListener {
     }
 
     @Override
-    public void onHarmStarted(long timeMillis, int robot) {
+    public void onHarmStarted(long timeMillis, int robot, int componentIndex) {
         exposure.recordHarm(layout.getCohortIndex(robot), timeMillis / 1_000.0);
     }
 
@@ -178,7 +180,7 @@ final class VirtualAgents implements SiteListener {
             return;
         }
         boolean toCandidate = !delivery.hasAnyFlag(robot, ON_CANDIDATE);
-        if (toCandidate && !synchronizeSite(robot).canLoadCandidate(robot)) {
+        if (toCandidate && !synchronizeSite(robot).canLoadCandidate(robot, component)) {
             exposure.recordHarm(layout.getCohortIndex(robot), scheduler.getNowSeconds());
             recordFailure(robot);
         } else {
@@ -197,7 +199,7 @@ final class VirtualAgents implements SiteListener {
         exposure.setRunning(robot, candidate);
         exposure.setReachable(robot, isReachable(robot));
         delivery.setFlag(robot, ON_CANDIDATE, candidate);
-        site.setCandidateRunning(robot, candidate);
+        site.setCandidateRunning(robot, component, candidate);
     }
 
     private SiteSimulation synchronizeSite(int robot) {

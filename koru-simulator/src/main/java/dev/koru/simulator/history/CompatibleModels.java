@@ -21,18 +21,21 @@ public final class CompatibleModels {
     /** Describes each forbidden overlap. A model that {@code modelsById} omits has no version and no requirement. */
     public static List<String> findViolations(RobotHistory robot, Map<Long, ModelManifest> modelsById) {
         List<Period> periods = listPeriods(Components.MAIN, robot);
-        robot.getComponentHistoriesMap().forEach((component, history) -> periods.addAll(listPeriods(component, history)));
+        robot.getComponentHistoriesMap()
+                .forEach((component, history) -> periods.addAll(listPeriods(component, history)));
         List<String> violations = new ArrayList<>();
         for (Period dependent : periods) {
             ModelManifest model = modelsById.getOrDefault(dependent.modelId(), ModelManifest.getDefaultInstance());
             periods.stream()
-                    .filter(other -> other.startMillis() < dependent.endMillis() && dependent.startMillis() < other.endMillis())
+                    .filter(other ->
+                            other.startMillis() < dependent.endMillis() && dependent.startMillis() < other.endMillis())
                     .filter(other -> !Requirements.accepts(
                             model,
                             other.component(),
                             modelsById.getOrDefault(other.modelId(), ModelManifest.getDefaultInstance())))
                     .forEach(other -> violations.add("%s ran %s, which requires %s, during %s"
-                            .formatted(robot.getRobotName(), dependent, Requirements.formatRequirements(model), other)));
+                            .formatted(
+                                    robot.getRobotName(), dependent, Requirements.formatRequirements(model), other)));
         }
         return violations;
     }
@@ -48,8 +51,8 @@ public final class CompatibleModels {
                         .filter(period -> period.modelId() != event.getSwitchCompletedModelId())
                         .toList();
                 open.removeAll(ended);
-                ended.forEach(period ->
-                        periods.add(new Period(component, period.modelId(), period.startMillis(), event.getTimeMillis())));
+                ended.forEach(period -> periods.add(
+                        new Period(component, period.modelId(), period.startMillis(), event.getTimeMillis())));
             }
         }
         periods.addAll(open);

@@ -150,7 +150,7 @@ final class RobotShard implements SiteListener {
     }
 
     @Override
-    public void onCrash(long timeMillis, int robotIndex) {
+    public void onCrash(long timeMillis, int robotIndex, int componentIndex) {
         applyToRobot(robotIndex, robot -> robot.crashControlProcess(getModelMillis()));
     }
 

@@ -62,7 +62,7 @@ class SiteSimulationTest {
         }
 
         @Override
-        public void onCrash(long timeMillis, int robotIndex) {
+        public void onCrash(long timeMillis, int robotIndex, int componentIndex) {
             events.add(new Event(timeMillis, robotIndex, "CRASH"));
         }
     }

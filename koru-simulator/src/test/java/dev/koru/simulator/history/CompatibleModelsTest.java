@@ -29,7 +29,9 @@ class CompatibleModelsTest {
         addSwitch(perception, OLD_PERCEPTION_ID, replacementMillis);
 
         assertThat(CompatibleModels.findViolations(
-                        robot.putComponentHistories("perception", perception.build()).build(), MODELS))
+                        robot.putComponentHistories("perception", perception.build())
+                                .build(),
+                        MODELS))
                 .hasSize(expectedCount);
     }
 

@@ -79,6 +79,6 @@ class ReportGeneratorTest {
         public void onFrozenChanged(long timeMillis, int robotIndex, boolean frozen) {}
 
         @Override
-        public void onCrash(long timeMillis, int robotIndex) {}
+        public void onCrash(long timeMillis, int robotIndex, int componentIndex) {}
     }
 }

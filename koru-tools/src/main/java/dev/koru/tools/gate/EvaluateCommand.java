@@ -107,6 +107,7 @@ final class EvaluateCommand implements Callable<Integer> {
                   Per trial: %.1f switches per robot, %.1f pages, %.3f%% of robots left on the old model
                   Time on the old model in the watch: %s
                   Alarms: %s
+                  Rollbacks by component: %s; of a harmless one beside a harmful one: %d
                 """,
                 summary.scenario(),
                 summary.trialCount(),
@@ -134,7 +135,9 @@ final class EvaluateCommand implements Callable<Integer> {
                 summary.pagesPerTrial(),
                 100 * summary.leftOnOldModelFraction(),
                 formatNumber("%.2f%%", summary.probeTimeFraction(), 100),
-                summary.alarmCounts().isEmpty() ? "none" : summary.alarmCounts());
+                summary.alarmCounts().isEmpty() ? "none" : summary.alarmCounts(),
+                summary.componentRollbackCounts().isEmpty() ? "none" : summary.componentRollbackCounts(),
+                summary.wrongComponentCount());
     }
 
     static String formatNumber(String format, @Nullable Double value, double scale) {
