@@ -10,6 +10,7 @@ One machine has no round trips, loss or regions of its own. On the regional netw
 2. What does the loss of each region add, and how many dials does it cause?
 3. What do the counters that bypass the partitions gain, with and without the ingest nodes?
 4. At 1,000,000 robots, is the storm sustained without elections, at what CPU time per report, and does the fleet survive a region's loss?
+5. With withdraw-first, the activation log and components in the product, does the run at 42,000 robots keep its times, with a clean history? What do three components cost against one?
 
 ## Set-up
 
