@@ -90,5 +90,31 @@ One rollout each. A region was cut off for 16 s, from about 2 s before the onset
 
 1. At 1,000,000: the gate thread, collection pauses on ingest nodes, and 52 to 62 gateway cores.
 2. Every robot of a rollout opens a download connection at its start. At 1,000,000 that raised the freshness p99 to 1.7 to 9 s, and closed 290,000 connections in the first rollout.
-3. The first rollback of a process is slow by about 400 ms between the alarm and the order.
+3. The cluster's gate can miss the look at which the reference gate alarms. We first took that for cold code; see below.
 4. With a region cut off, the last robots have one path, so each lost packet costs a retransmission timeout.
+
+## With withdraw-first and components
+
+Run C is `e8ed6ac5` with seed 9301, on run B's layout with fixed heaps. Run K is the same build with seed 9302 and three concurrent rollouts, of which one does harm.
+Neither history has a violation. Each ran once, without an old build beside it. Hosts stole 15 to 27% of the gateways' CPU time, against 7% in run B, so B and C differ in more than the code.
+
+| Phase, ms | C | C: east; west; Europe cut off | C: ingest frozen | K |
+|---|---|---|---|---|
+| Onset to the reference gate's alarm | 1,330; 1,316; 1,502 | | | 1,891; 1,455; 1,452 |
+| That alarm to the first order | 36; **800**; 24 | 36; **877; 476** | 34 | 45; 17; 8 |
+| Order to half of the robots | 140; 119; 131 | 148; 166; 150 | 167 | 172; 131; 134 |
+| to 90% | 255; 257; 268 | 255; 248; 239 | 252 | 341; 271; 293 |
+| to 99% | 341; 513; 577 | 459; 286; 381 | 315 | 464; 383; 559 |
+| to the last | 500; 999; 696 | 900; 1,075; 866 | 677 | 1,168; 525; 909 |
+| `evidence_to_revert` (limit 180) | 536; **1,799; 720** | 936; **1,952**; 1,342 | 711 | 1,213; 542; 917 |
+| `onset_to_revert` | 2,140; 3,773; 2,565 | 3,280; 3,488; 3,130 | 2,202 | 3,738; 2,788; 3,073 |
+| Server cores in the storm | 4.2; 4.1; 4.0 | | | **6.4; 5.3; 5.4** |
+
+After each cut, 99% of the robots delivered again within 5.1 to 6.2 s, with 1.0 dials per lost connection. Up to the 90% of C's third rollout, the shares of Java, kernel and tunnel,
+stolen and idle time were 6, 6, 10 and 78% on the controllers, 6, 4, 8 and 81% on the ingest nodes, and 16, 16, 17 and 51% on the gateways. Disks were busy for at most 5%. So the machines mostly wait.
+
+- **Missed looks.** In three of ten rollouts the order came 476 to 877 ms after the reference gate's alarm, and in the others within 45 ms. Looks happen only at the ends of fixed windows,
+  so a gate that lacks a few events at one look waits for the next significant one. That is the probable cause: the controllers were mostly idle, but their looks were not logged.
+  A test that is valid at every event would remove this step.
+- **The last robots** of C's second and third rollout all ran on one machine, whose generator lagged by 672 ms in the second. Part of that tail is the load generator.
+- **Three components** cost 1.3 to 1.5 times the server CPU time of one, against an aim of 1.2. The ingest nodes rose most, from 0.7 to 1.3 cores. They were not profiled.
