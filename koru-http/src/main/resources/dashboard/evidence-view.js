@@ -44,7 +44,7 @@ export function renderExplanation(explanation, onSelect) {
       createElement(
         "li",
         "warning",
-        `A probe of ${formatConstant(probe.evidence.metric)} began on ${formatTime(probe.started_at)}: ${probe.old_model_cohort_count} of its ${probe.cohort_count} cohorts run the old model now.`,
+        `A probe of ${formatConstant(probe.evidence.metric)} in ${probe.evidence.scope_name || "the fleet"} began on ${formatTime(probe.started_at)}: ${probe.old_model_cohort_count} of its ${probe.cohort_count} cohorts run the old model now. ${probe.evidence.notes.join(" ")}`,
       ),
     ),
     ...explanation.reasons.map((reason) =>

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param metric a metric of incidents or failures; if absent, that of the latest saved alarm, or else {@code takeover}
  * @param scope the kind of cohort set; the fleet if absent
- * @param scopeName the hardware revision, task, site or cohort
+ * @param scopeName the hardware revision, task, site or cohort; for the fleet, an optional label
  * @param limit number of robots; 0 selects 20
  */
 public record WorstRobotQuery(
@@ -23,8 +23,8 @@ public record WorstRobotQuery(
     public WorstRobotQuery {
         Validation.requireRange("limit", limit, 0, LiveRobotQuery.MAX_LIMIT);
         Validation.require(
-                (scope == null || scope == Scope.FLEET) == (scopeName == null || scopeName.isEmpty()),
-                "scope and scope_name must be given together, except that the fleet has no name");
+                scope == Scope.FLEET || (scope == null) == (scopeName == null || scopeName.isEmpty()),
+                "scope and scope_name must be given together, except that the fleet needs no name");
         limit = limit == 0 ? DEFAULT_LIMIT : limit;
     }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The comparison of canaries with controls for one metric in one scope.
  *
  * @param metric a reported metric such as {@code takeover}, or a derived one such as {@code silence}
- * @param scopeName the hardware revision, task, site or cohort; empty for the fleet
+ * @param scopeName the hardware revision, task, site or cohort; for the fleet, empty or the label of the part that the test covers
  * @param rule the rule that raised an alarm, such as {@code look} or {@code probe}; absent if none did
  * @param canaryEventCount counted events; a burst from one robot counts once
  * @param canaryRawEventCount events as the robots reported them

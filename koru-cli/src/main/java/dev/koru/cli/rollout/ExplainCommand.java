@@ -139,7 +139,8 @@ final class ExplainCommand extends RolloutTargetCommand {
     private static String formatProbe(Explanation.Probe probe) {
         return probe.evidence().metric() + " in " + formatScope(probe.evidence()) + ", since "
                 + TextFormats.formatValue(probe.startedAt()) + ": " + probe.oldModelCohortCount() + " of "
-                + probe.cohortCount() + " cohorts on the old model";
+                + probe.cohortCount() + " cohorts on the old model. "
+                + String.join(" ", probe.evidence().notes());
     }
 
     private String formatAlarm(Evidence test, KoruClient client) {

@@ -7,6 +7,7 @@ import dev.koru.api.robot.WorstRobotQuery;
 import dev.koru.api.rollout.Evidence;
 import dev.koru.controller.peer.Futures;
 import dev.koru.controller.peer.PartitionCaller;
+import dev.koru.controller.proto.CohortLabels;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Departures;
 import dev.koru.controller.proto.RobotRankings;
@@ -75,7 +76,7 @@ record RobotRanker(PartitionCaller partitions, ControllerState state, RolloutRec
         List<WorstRobotQuery> queries = Stream.concat(
                         listEventMetrics().stream().map(WorstRobotQuery::forFleet),
                         streamAlarms()
-                                .filter(alarm -> alarm.scope() != Evidence.Scope.FLEET)
+                                .filter(alarm -> !alarm.scopeName().isEmpty())
                                 .map(alarm -> WorstRobotQuery.forTest(alarm, 0)))
                 .toList();
         return Futures.collectResults(queries, query -> {
@@ -109,7 +110,12 @@ record RobotRanker(PartitionCaller partitions, ControllerState state, RolloutRec
                 Rollouts.getTargetCohorts(rollout),
                 Rollouts.getMonitoredCohorts(ComponentStates.selectComponent(state, rollout), rollout));
         return Cohorts.toSet(members.stream().filter(cohortId -> switch (getScope(query)) {
-            case FLEET -> true;
+            case FLEET ->
+                Objects.requireNonNullElse(query.scopeName(), "").isEmpty()
+                        || state.getInventory()
+                                .getCohortLabelsOrDefault(cohortId, CohortLabels.getDefaultInstance())
+                                .getLabelsList()
+                                .contains(query.scopeName());
             case SITE -> Cohorts.getSite(table, cohortId).getName().equals(query.scopeName());
             case HARDWARE_REVISION ->
                 table.getCohorts(cohortId).getHardwareRevision().equals(query.scopeName());

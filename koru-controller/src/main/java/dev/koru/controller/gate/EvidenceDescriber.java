@@ -72,8 +72,11 @@ public record EvidenceDescriber(FleetTable table) {
         return baseline > 0 ? baseline : null;
     }
 
+    /** A label is the part of the fleet that its name gives, because released clients refuse any further constant. */
     static Evidence.Scope convertKind(Scope scope) {
-        return Evidence.Scope.valueOf(scope.getKind().name().substring("KIND_".length()));
+        return scope.getKind() == Scope.Kind.KIND_LABEL
+                ? Evidence.Scope.FLEET
+                : Evidence.Scope.valueOf(scope.getKind().name().substring("KIND_".length()));
     }
 
     private String formatScope(Scope scope) {

@@ -18,7 +18,7 @@ final class EvidenceText {
     static String summarizeEvidence(Evidence evidence) {
         StringJoiner text = new StringJoiner(" ");
         String scope = evidence.scope() == Evidence.Scope.FLEET
-                ? "the fleet"
+                ? evidence.scopeName().isEmpty() ? "the fleet" : "the cohorts with label " + evidence.scopeName()
                 : Json.formatEnum(evidence.scope()).replace('_', ' ') + " " + evidence.scopeName();
         text.add("Metric " + evidence.metric() + " is worse on the candidate in " + scope + ":");
         text.add(formatArm(

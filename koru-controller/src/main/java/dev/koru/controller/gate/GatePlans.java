@@ -3,6 +3,7 @@ package dev.koru.controller.gate;
 import dev.koru.api.ApiException;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.controller.peer.PartitionCaller;
+import dev.koru.controller.proto.CohortLabels;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.state.Cohorts;
@@ -13,6 +14,7 @@ import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.design.Planner;
 import dev.koru.gate.proto.GatePlan;
 import dev.koru.gate.proto.GateSpec;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.HistoryQuery;
@@ -83,7 +85,8 @@ public final class GatePlans {
 
     static List<GateCohort> describeCohorts(ControllerState state, BitSet cohortIds) {
         return cohortIds.stream()
-                .mapToObj(id -> describeCohort(state.getInventory(), id))
+                .mapToObj(id -> describeCohort(
+                        state.getInventory(), id, FeatureLevels.supportsLabelScopes(state.getSettings())))
                 .toList();
     }
 
@@ -95,13 +98,18 @@ public final class GatePlans {
                         .noneMatch(promotion -> promotion.getDigest().equals(digest));
     }
 
-    private static GateCohort describeCohort(Inventory inventory, int cohortId) {
+    private static GateCohort describeCohort(Inventory inventory, int cohortId, boolean withLabels) {
         FleetTable.Cohort cohort = inventory.getTable().getCohorts(cohortId);
         return new GateCohort(
                 cohortId,
                 cohort.getSiteId(),
                 cohort.getHardwareRevision(),
                 cohort.getTask(),
-                inventory.getCohortRobotCounts(cohortId));
+                inventory.getCohortRobotCounts(cohortId),
+                withLabels
+                        ? inventory
+                                .getCohortLabelsOrDefault(cohortId, CohortLabels.getDefaultInstance())
+                                .getLabelsList()
+                        : List.of());
     }
 }

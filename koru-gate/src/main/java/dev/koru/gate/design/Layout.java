@@ -8,16 +8,18 @@ import dev.koru.protocol.wire.MetricDefinition;
 import dev.koru.protocol.wire.Scope;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
  * Dense indexes for the cohorts, scopes and metrics of a plan. Immutable; callers must not change the arrays that it
  * returns.
  *
- * <p>Scopes are numbered cohorts, sites, hardware revisions, tasks and fleet, so a cohort's index is also its scope's.
+ * <p>Scopes are numbered cohorts, sites, hardware revisions, tasks, labels and fleet, so a cohort's index is also its scope's.
  * Incident metrics, which include failures, come before the dense ones.
  */
 public final class Layout {
@@ -38,6 +40,7 @@ public final class Layout {
     private final GatePlan plan;
     private final List<Scope> scopes = new ArrayList<>();
     private final int[][] scopesByCohort;
+    private final int[][] allScopesByCohort;
     private final int[] sitesByCohort;
     private final int[][] membersByScope;
     private final int[] metricsById;
@@ -59,7 +62,18 @@ public final class Layout {
                 .toArray();
         scopesByCohort = new int[plan.getCohortsCount()][KINDS.size()];
         List<int[]> members = new ArrayList<>();
+        Map<String, Integer> scopesByLabel = new HashMap<>();
         for (Scope.Kind kind : KINDS) {
+            if (kind == Scope.Kind.KIND_FLEET) {
+                groupByLabel(plan).forEach((label, cohorts) -> {
+                    scopesByLabel.put(label, scopes.size());
+                    members.add(cohorts.build().toArray());
+                    scopes.add(Scope.newBuilder()
+                            .setKind(Scope.Kind.KIND_LABEL)
+                            .setName(label)
+                            .build());
+                });
+            }
             Map<Scope, IntStream.Builder> groups = new LinkedHashMap<>();
             for (int cohort = 0; cohort < plan.getCohortsCount(); cohort++) {
                 groups.computeIfAbsent(createScope(kind, plan.getCohorts(cohort)), scope -> IntStream.builder())
@@ -72,6 +86,16 @@ public final class Layout {
                 scopes.add(scope);
             });
         }
+        allScopesByCohort = scopesByLabel.isEmpty()
+                ? scopesByCohort
+                : IntStream.range(0, scopesByCohort.length)
+                        .mapToObj(cohort -> IntStream.concat(
+                                        Arrays.stream(scopesByCohort[cohort]),
+                                        plan.getCohorts(cohort).getLabelsList().stream()
+                                                .mapToInt(label -> Objects.requireNonNull(scopesByLabel.get(label))))
+                                .sorted()
+                                .toArray())
+                        .toArray(int[][]::new);
         sitesByCohort = Arrays.stream(scopesByCohort)
                 .mapToInt(cohortScopes -> cohortScopes[SITE_POSITION])
                 .toArray();
@@ -79,7 +103,7 @@ public final class Layout {
         firstPooledScope = scopesByCohort[0][FIRST_POOLED_POSITION];
         pooledScopes = IntStream.concat(
                         IntStream.of(getFleetScope()),
-                        IntStream.range(firstPooledScope, getFleetScope())
+                        IntStream.range(firstPooledScope, getFleetScope() - scopesByLabel.size())
                                 .filter(scope -> membersByScope[scope].length < getCohortCount()))
                 .toArray();
         List<MetricDefinition> metrics = plan.getSpec().getMetricsList();
@@ -131,7 +155,12 @@ public final class Layout {
         return IntStream.range(0, getCohortCount());
     }
 
-    /** Returns the scopes that contain {@code cohort}, narrowest first. */
+    /** Like {@link #getScopes}, with the labels before the fleet. No stage tests a label, so labels spend none of the stages' budget. */
+    public int[] getAllScopes(int cohort) {
+        return allScopesByCohort[cohort];
+    }
+
+    /** Returns the scopes that contain {@code cohort}, narrowest first, without labels. */
     public int[] getScopes(int cohort) {
         return scopesByCohort[cohort];
     }
@@ -145,7 +174,7 @@ public final class Layout {
     }
 
     public boolean isMember(int cohort, int scope) {
-        for (int containing : scopesByCohort[cohort]) {
+        for (int containing : allScopesByCohort[cohort]) {
             if (containing == scope) {
                 return true;
             }
@@ -218,6 +247,16 @@ public final class Layout {
     /** Returns whether {@code metric} is silence or crashes, which no warm-up exempts and no stage certifies. */
     public boolean isAvailability(int metric) {
         return metric == metricsById[BuiltInMetrics.SILENCE] || metric == metricsById[BuiltInMetrics.CRASH];
+    }
+
+    private static Map<String, IntStream.Builder> groupByLabel(GatePlan plan) {
+        Map<String, IntStream.Builder> groups = new LinkedHashMap<>();
+        for (int cohort = 0; cohort < plan.getCohortsCount(); cohort++) {
+            for (String label : plan.getCohorts(cohort).getLabelsList()) {
+                groups.computeIfAbsent(label, key -> IntStream.builder()).add(cohort);
+            }
+        }
+        return groups;
     }
 
     private static Scope createScope(Scope.Kind kind, GatePlan.Cohort cohort) {

@@ -9,7 +9,9 @@ import dev.koru.protocol.wire.MetricDefinition;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,10 +49,11 @@ public final class Planner {
                 .setSeed(seed)
                 .setSpec(completeSpec(spec));
         checkSpec(plan.getSpec());
+        Set<String> labels = LabelScopes.selectLabels(cohorts);
         cohorts.stream()
                 .sorted(Comparator.comparingInt(GateCohort::siteId).thenComparingInt(GateCohort::id))
                 .forEach(cohort ->
-                        plan.addCohorts(describeCohort(plan.getSpec(), cohort, history.getDays(cohort.id()))));
+                        plan.addCohorts(describeCohort(plan.getSpec(), cohort, labels, history.getDays(cohort.id()))));
         Layout layout = new Layout(plan.build());
         double[][] columns = IntStream.range(0, layout.getIncidentMetricCount())
                 .mapToObj(metric -> new TrimmedHistory(
@@ -79,7 +82,10 @@ public final class Planner {
     /** Returns {@code plan} with {@code cohorts} at the end, so that the others keep their indexes. They have no history. */
     public static GatePlan appendCohorts(GatePlan plan, List<GateCohort> cohorts) {
         GatePlan.Builder extended = plan.toBuilder();
-        cohorts.forEach(cohort -> extended.addCohorts(describeCohort(plan.getSpec(), cohort, List.of())));
+        Set<String> labels = plan.getCohortsList().stream()
+                .flatMap(cohort -> cohort.getLabelsList().stream())
+                .collect(Collectors.toSet());
+        cohorts.forEach(cohort -> extended.addCohorts(describeCohort(plan.getSpec(), cohort, labels, List.of())));
         return extended.setHistory(NumberTables.padRows(plan.getHistory(), extended.getCohortsCount()))
                 .build();
     }
@@ -94,7 +100,8 @@ public final class Planner {
         return new Baselines(layout, NumberTables.encodeColumns(columns, layout.getCohortCount()));
     }
 
-    private static GatePlan.Cohort describeCohort(GateSpec spec, GateCohort cohort, List<CohortDay> days) {
+    private static GatePlan.Cohort describeCohort(
+            GateSpec spec, GateCohort cohort, Set<String> scopeLabels, List<CohortDay> days) {
         double busiestSeconds =
                 days.stream().mapToDouble(CohortDay::getWorkingSeconds).max().orElse(0);
         return GatePlan.Cohort.newBuilder()
@@ -102,6 +109,8 @@ public final class Planner {
                 .setSiteId(cohort.siteId())
                 .setHardwareRevision(cohort.hardwareRevision())
                 .setTask(cohort.task())
+                .addAllLabels(
+                        cohort.labels().stream().filter(scopeLabels::contains).toList())
                 .setRobotCount(cohort.robotCount())
                 .setUsualWorkingCount(
                         (float) Math.min(cohort.robotCount(), busiestSeconds * 1000 / FleetHistory.DAY_MILLIS))

@@ -48,6 +48,9 @@ final class SharedFloodFilter {
                 nowMillis - ONSET_MILLIS,
                 (timeMillis, cohort, flags) -> robotCounts[layout.getSite(cohort)] +=
                         (flags & EventLog.ON_CANDIDATE) == 0 && context.assignments.isControl(cohort) ? 1 : 0);
+        if (Arrays.stream(robotCounts).allMatch(count -> count < MIN_ROBOT_COUNT)) {
+            return false;
+        }
         int controlledCount = 0;
         int floodedCount = 0;
         for (int site : Arrays.stream(layout.getMembers(finding.scope()))

@@ -82,6 +82,10 @@ public final class StoppedPeriod {
         return rate;
     }
 
+    public double getTimeoutSeconds() {
+        return timeoutSeconds;
+    }
+
     public int getEventCount() {
         return eventCount;
     }

@@ -40,7 +40,7 @@ public final class StageTotals {
         List<Sums[]> targets = new ArrayList<>();
         for (int cohort : context.layout.getMembers(scopes[0])) {
             targets.clear();
-            for (int scope : context.layout.getScopes(cohort)) {
+            for (int scope : context.layout.getAllScopes(cohort)) {
                 Optional.ofNullable(sums.get(scope)).ifPresent(targets::add);
             }
             double candidateSeconds = origin.getCandidateSeconds(cohort);

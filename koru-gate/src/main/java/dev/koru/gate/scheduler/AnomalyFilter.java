@@ -28,7 +28,7 @@ public final class AnomalyFilter {
     private static final long MAX_DELAY_MILLIS = 1_800_000;
 
     // Without looks, an anomaly of at least this ratio waits at most this long for the rate rule.
-    private static final double MIN_RATE_RULE_RATIO = 5;
+    private static final double MIN_RATE_RULE_RATIO = 4;
     private static final long MAX_RATE_RULE_DELAY_MILLIS = 60_000;
 
     private static final long LOOKBACK_MILLIS = Duration.ofHours(6).toMillis();

@@ -30,6 +30,7 @@ final class CohortPeriod {
     private final long countStartMillis;
     private final long warmUpEndMillis;
     private final int workingCount;
+    private final double startSiteLevel;
     private final BurstTest burstTest;
 
     // By incident metric, the cohort's attempts before the draw: in all, and lately per second.
@@ -46,7 +47,9 @@ final class CohortPeriod {
             int cohort,
             boolean onCandidate,
             boolean countsRepeats,
+            double siteLevel,
             StoppedPeriod bet) {
+        startSiteLevel = siteLevel;
         this.context = context;
         this.cohort = cohort;
         this.onCandidate = onCandidate;
@@ -75,8 +78,11 @@ final class CohortPeriod {
         return context.switchTimer.getSwitchMillis() + context.assignments.getProbeWashoutMillis();
     }
 
-    /** Adds an entry of the {@link EventLog}. */
-    void addEvent(int metric, long timeMillis, int flags, double currentRate, RandomGenerator random) {
+    /**
+     * Adds an entry of the {@link EventLog}. The baseline stays that of the draw, because a later one has learned from this cohort only if
+     * it is on the old model.
+     */
+    void addEvent(int metric, long timeMillis, int flags, double siteLevel, RandomGenerator random) {
         if ((countsRepeats || (flags & EventLog.REPEAT) == 0)
                 && (!onCandidate
                         || ((flags & (EventLog.ON_CANDIDATE | EventLog.IN_WASHOUT)) == EventLog.ON_CANDIDATE
@@ -84,7 +90,13 @@ final class CohortPeriod {
                                                 * Math.max(1, computeExposureRatio(metric))
                                                 * Tolerances.getToleratedRatio(context.layout.getMetric(metric))
                                         < 1))) {
-            bet.addEvent((double) (timeMillis - countStartMillis) / 1000, currentRate);
+            bet.addEvent(
+                    (double) (timeMillis - countStartMillis) / 1000,
+                    bet.getRate()
+                            * siteLevel
+                            / startSiteLevel
+                            * context.observations.getWorkingCount(cohort)
+                            / workingCount);
         }
     }
 

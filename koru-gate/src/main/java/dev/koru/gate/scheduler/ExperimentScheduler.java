@@ -11,6 +11,7 @@ import dev.koru.gate.proto.BetRecord;
 import dev.koru.gate.proto.ProbeRecord;
 import dev.koru.gate.state.Assignments;
 import dev.koru.gate.state.Finding;
+import dev.koru.gate.state.ProbeView;
 import dev.koru.gate.state.ProbedMetrics;
 import dev.koru.gate.state.Records;
 import dev.koru.gate.state.RolloutContext;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Owns every cohort's arm. It starts, runs and ends the probes, and applies the draws of stages and swaps. A cohort is in one probe at most. */
@@ -333,8 +335,12 @@ public final class ExperimentScheduler {
 
     /** Frees the suspected cohorts from the probes that matter less than {@code anomaly}. Those continue with the others. */
     private void preemptProbes(Finding anomaly, IntPredicate mayWithdraw) {
+        Set<ProbeView> owners = Arrays.stream(layout.getMembers(anomaly.scope()))
+                .mapToObj(context::findProbe)
+                .flatMap(Optional::stream)
+                .collect(Collectors.toSet());
         probes.values().removeIf(probe -> {
-            if (!probe.yieldsTo(anomaly, attribution.dominates(anomaly, probe))) {
+            if (!owners.contains(probe) || !probe.yieldsTo(anomaly, attribution.dominates(anomaly, probe))) {
                 return false;
             }
 
@@ -373,9 +379,7 @@ public final class ExperimentScheduler {
         if (layout.isDense(test.getMetric())) {
             DenseArms.describeArms(described, layout.getMetric(test.getMetric()), test.getCanary(), test.getControl());
         }
-        if (probe instanceof SequentialProbe sequential) {
-            described.addNotes(sequential.describeProgress());
-        }
+        described.addNotes(probe.describeProgress());
         if (probe.state.getStopCount() > 0) {
             described.addNotes(
                     "The probe also compared the arms by %d shutdowns and restarts of robots, which these counts omit."
@@ -594,9 +598,10 @@ public final class ExperimentScheduler {
                     cleared ? GateStep.Notice.Kind.KIND_PROBE_CLEARED : GateStep.Notice.Kind.KIND_PROBE_UNDECIDED,
                     Arrays.stream(cohorts),
                     probeEvidence,
-                    cleared
-                            ? "The probe found the candidate no worse than the old model."
-                            : "The probe ended undecided, so its cohorts return to the candidate.");
+                    (cleared
+                                    ? "The probe found the candidate no worse than the old model. "
+                                    : "The probe ended undecided, so its cohorts return to the candidate. ")
+                            + probe.describeProgress());
         }
         Arrays.stream(cohorts).forEach(waitingCohorts::set);
         probe.deleteState();

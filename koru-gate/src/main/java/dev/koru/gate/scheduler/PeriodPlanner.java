@@ -42,8 +42,13 @@ final class PeriodPlanner {
     private static final double DOUBT_SPEEDUP = 3;
 
     private static final double MAX_OVERDUE_PROBABILITY = 0.5;
+    private static final double OVERDUE_RETURN_COUNT = 1.5;
     private static final double MIN_RATIO = 2;
-    private static final double MIN_PERIOD_LOG_RATIO = 0.6;
+    private static final double TYPICAL_PROBABILITY = 0.15;
+
+    /** A return's two switches count as this many excess events. */
+    private static final double SWITCH_COST = 0.1;
+
     private static final int MAX_EVENT_LIMIT = 6;
     private static final double MIN_TIMEOUT_SECONDS = 5;
     private static final double MAX_TIMEOUT_SECONDS = 3600;
@@ -157,7 +162,8 @@ final class PeriodPlanner {
     /** A return that is overdue becomes likelier, which bounds the wait. {@code missedProbability} is the mean number of returns in the draws since the latest. */
     double computeProbability(int cohort, double missedProbability) {
         double probability = computeProbability(cohort);
-        return Math.max(probability, Math.min(MAX_OVERDUE_PROBABILITY, probability * missedProbability));
+        return Math.max(
+                probability, Math.min(MAX_OVERDUE_PROBABILITY, probability * missedProbability / OVERDUE_RETURN_COUNT));
     }
 
     private double computeProbability(int cohort) {
@@ -186,7 +192,8 @@ final class PeriodPlanner {
         }
         int usedSwitchCount =
                 context.layout.getSpec().getSwitchLimit() - context.assignments.countRemainingSwitches(cohort);
-        int eventLimit = computeEventLimit(cohort) + (alternates ? 0 : usedSwitchCount / SWITCHES_PER_EVENT);
+        int eventLimit =
+                computeEventLimit(cohort, probability) + (alternates ? 0 : usedSwitchCount / SWITCHES_PER_EVENT);
 
         return StoppedPeriod.ofEventLimit(
                 probability,
@@ -212,15 +219,26 @@ final class PeriodPlanner {
                 : Math.max(MIN_RATIO, 1 + (ratio - 1) * Math.pow(meanRobotRate / robotRate, 1 - EXCESS_EXPONENT));
     }
 
-    /** A period counts about as many events as its washout costs, and enough for MIN_PERIOD_LOG_RATIO of evidence. */
-    private int computeEventLimit(int cohort) {
+    /** Returns the limit with the most evidence per excess event, including those of the washout. */
+    private int computeEventLimit(int cohort, double probability) {
         double cohortRatio = computeRatio(cohort);
-        double natsPerEvent = Math.log(cohortRatio) - 1 + 1 / cohortRatio;
-        return floods
-                ? 1
-                : (int) Math.min(
-                        MAX_EVENT_LIMIT,
-                        Math.round(Math.max(1 + computeWashoutCost(cohort), MIN_PERIOD_LOG_RATIO / natsPerEvent)));
+        double logRatioPerEvent = Math.log(cohortRatio) - 1 + 1 / cohortRatio;
+        // No period shows more than its coin, which has this entropy per return.
+        double maxLogPayoff = -Math.log(probability) - (1 - probability) / probability * Math.log1p(-probability);
+        double fixedCost = computeWashoutCost(cohort) + SWITCH_COST;
+        IntToDoubleFunction efficiency = limit ->
+                -Math.expm1(-limit * logRatioPerEvent / maxLogPayoff) / (limit * (1 - 1 / cohortRatio) + fixedCost);
+        int limit = 1;
+        while (!floods
+                && limit < MAX_EVENT_LIMIT
+                && efficiency.applyAsDouble(limit + 1) > efficiency.applyAsDouble(limit)) {
+            limit++;
+        }
+        return limit;
+    }
+
+    private int computeEventLimit(int cohort) {
+        return computeEventLimit(cohort, TYPICAL_PROBABILITY);
     }
 
     private double computeWashoutCost(int cohort) {

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -163,6 +164,16 @@ public abstract sealed class Probe implements ProbeView permits PeriodicProbe, S
     /** Returns a value that is positive if the e-value exceeds 1, and at least 1 if it is significant. */
     public double getHarmProgress() {
         return EProcess.computeProgress(getLeadingTest(), state.getLevel());
+    }
+
+    /** Returns a sentence for operators. */
+    String describeProgress() {
+        return String.format(
+                Locale.ROOT,
+                "After %d periods, the exact test gives odds of harm of %s to 1, and a rollback needs %,.0f to 1.",
+                state.getFinishedPeriodCount(),
+                String.format(Locale.ROOT, getLogEValue() < Math.log(10) ? "%.2f" : "%,.0f", Math.exp(getLogEValue())),
+                1 / state.getLevel());
     }
 
     void saveState() {

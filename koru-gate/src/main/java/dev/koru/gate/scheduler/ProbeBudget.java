@@ -15,7 +15,7 @@ final class ProbeBudget {
     // The least level of a probe once the gate has rolled back a cohort for the same metric, in the probe's scope or
     // elsewhere.
     // They are not part of the budget, which bounds the probability of a good model's first rollback.
-    private static final double PROVEN_SCOPE_LEVEL = 0.02;
+    private static final double PROVEN_SCOPE_LEVEL = 0.1;
     private static final double PROVEN_METRIC_LEVEL = 0.002;
 
     private final RolloutContext context;

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,11 @@ final class RandomizedReturns {
 
     /** After this, one obstruction does not make the harm look like a flood. */
     private static final int MIN_FLOOD_SCORE = -1;
+
+    /** About what a harmed return adds to the log e-value, with the periods on the old model between two returns. */
+    private static final double RETURN_LOG_PAYOFF = 2;
+
+    private static final double MAX_BRIEF_SECONDS = 400;
 
     private static final long PLAN_INTERVAL_MILLIS = 60_000;
 
@@ -98,7 +104,7 @@ final class RandomizedReturns {
     void addEvent(int metric, long timeMillis, int cohort, int flags, RandomGenerator random) {
         CohortPeriod period = periodsByCohort.get(cohort);
         if (period != null) {
-            period.addEvent(metric, timeMillis, flags, computeRate(cohort, false), random);
+            period.addEvent(metric, timeMillis, flags, detector.getRates().getLevel(cohort, probe.getSignal()), random);
         }
     }
 
@@ -139,15 +145,28 @@ final class RandomizedReturns {
                     decision.getRandom());
         }
         boolean returned = false;
+        // Further returns would only add events, if the open ones have the harm.
+        double neededCount = (-Math.log(state.getLevel()) - probe.getLogEValue()) / RETURN_LOG_PAYOFF
+                - (double) periodsByCohort.values().stream()
+                        .filter(RandomizedReturns::isBriefReturn)
+                        .count();
         for (int cohort : planner.getCohorts()) {
-            if (!periodsByCohort.containsKey(cohort)
+            if (neededCount > 0
+                    && !periodsByCohort.containsKey(cohort)
                     && planner.hasCapacity(periodsByCohort.size())
                     && oldModel.isSettled(cohort)
-                    && isDrawable(cohort, decision)) {
-                returned |= drawPeriod(planner, cohort, decision.getRandom());
+                    && isDrawable(cohort, decision)
+                    && drawPeriod(planner, cohort, decision.getRandom())) {
+                returned = true;
+                neededCount -= isBriefReturn(Objects.requireNonNull(periodsByCohort.get(cohort))) ? 1 : 0;
             }
         }
         return returned;
+    }
+
+    /** A return that can last long must not keep the others waiting. */
+    private static boolean isBriefReturn(CohortPeriod period) {
+        return period.onCandidate && period.bet.getTimeoutSeconds() <= MAX_BRIEF_SECONDS;
     }
 
     private boolean drawPeriod(PeriodPlanner plan, int cohort, RandomGenerator random) {
@@ -164,6 +183,7 @@ final class RandomizedReturns {
                         cohort,
                         onCandidate,
                         countsRepeats,
+                        detector.getRates().getLevel(cohort, probe.getSignal()),
                         plan.planPeriod(cohort, probability, computeRate(cohort, countsRepeats))));
         if (onCandidate) {
             state.getSequentialBuilder().setReturnCount(state.getSequential().getReturnCount() + 1);

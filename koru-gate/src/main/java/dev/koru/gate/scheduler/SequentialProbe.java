@@ -27,13 +27,14 @@ final class SequentialProbe extends Probe implements IncidentProbe {
     static final double PROTECTED_LOG_E_VALUE = 2;
 
     /** The odds at the start are limited to this far above their threshold, so that a few returns can refute any anomaly. */
-    private static final double MAX_START_MARGIN = 2;
+    private static final double MAX_START_MARGIN = 3;
 
     // The probe clears once the log odds are this far below their threshold, or the returns have this log likelihood
     // ratio against a small rise.
     private static final double RELEASE_MARGIN = 2.5;
     private static final double REFUTING_LOG_RATIO = 3.5;
     private static final double SMALL_RATIO = 2;
+    private static final double QUIET_LOG_RATIO = 1;
 
     /** The posterior odds test large rises, so their fall also refutes another detector's anomaly of this ratio. */
     private static final double MIN_REFUTABLE_RATIO = 4;
@@ -357,18 +358,18 @@ final class SequentialProbe extends Probe implements IncidentProbe {
                         : state.getScope());
     }
 
-    /** Returns a sentence for operators. */
+    @Override
     String describeProgress() {
         if (!record.getProving()) {
             return String.format(
                     Locale.ROOT,
-                    "On the old model, the cohorts have lately had %.0f events where %.1f were expected.",
+                    "On the old model, the cohorts have lately had %.0f events where %.1f were expected. No proof has begun.",
                     record.getOldCount(),
                     record.getOldExpectedCount());
         }
         return String.format(
                 Locale.ROOT,
-                "%d random returns to the candidate %s. The odds of harm by the exact test are %.3g to 1, and a rollback needs %.0f to 1.",
+                "%d random returns to the candidate %s. %s",
                 record.getReturnCount(),
                 testsFlood()
                         ? "were ended at the start of any flood"
@@ -377,8 +378,7 @@ final class SequentialProbe extends Probe implements IncidentProbe {
                                 "had %.0f events where %.1f were expected",
                                 state.getCandidateObservedCount(),
                                 state.getCandidateExpectedCount()),
-                Math.exp(getLogEValue()),
-                1 / state.getLevel());
+                super.describeProgress());
     }
 
     private void readEvents(Decision decision) {
@@ -440,7 +440,10 @@ final class SequentialProbe extends Probe implements IncidentProbe {
     }
 
     private Outcome computeOutcome(Decision decision) {
-        if (record.getProving() && getHarmProgress() >= 1) {
+        // At the high level of a proven metric, a few quiet periods on the old model could reach it alone.
+        if (record.getProving()
+                && getHarmProgress() >= 1
+                && (testsFlood() || record.getBuildUpMillis() > 0 || favorsHarm())) {
             return Outcome.HARM;
         }
         if (awaitsExcludedCohorts()) {
@@ -545,10 +548,13 @@ final class SequentialProbe extends Probe implements IncidentProbe {
         if (logRatio < -REFUTING_LOG_RATIO - oldModel.getSizeScore() / 2) {
             return true;
         }
-        return (record.getStartedByOdds()
-                        ? logRatio <= 0
-                        : state.getSuspectedRatio() >= MIN_REFUTABLE_RATIO && logRatio < 0)
-                && detector.getLogOdds(cell) - attribution.computeRivalLogOdds(this)
+        // Other probes and filters also lower the odds, so a clear needs quiet returns or a probe that explains the
+        // anomaly.
+        double rivalLogOdds = attribution.computeRivalLogOdds(this);
+        return (record.getStartedByOdds() || state.getSuspectedRatio() >= MIN_REFUTABLE_RATIO)
+                && (logRatio < -QUIET_LOG_RATIO
+                        || (record.getStartedByOdds() && logRatio <= 0 && rivalLogOdds > QUIET_LOG_RATIO))
+                && detector.getLogOdds(cell) - rivalLogOdds
                         < record.getThresholdLogOdds() - RELEASE_MARGIN - oldModel.getSizeScore() / 2;
     }
 

@@ -30,7 +30,7 @@ public final class Offsets {
     /** Returns the baseline times the offsets of all scopes that contain {@code cohort}. */
     public double getRate(int metric, int cohort) {
         double rate = baselines.getRate(metric, cohort);
-        for (int scope : layout.getScopes(cohort)) {
+        for (int scope : layout.getAllScopes(cohort)) {
             rate *= getFactor(scope, metric);
         }
         return rate;

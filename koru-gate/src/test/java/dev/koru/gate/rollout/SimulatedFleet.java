@@ -78,6 +78,11 @@ final class SimulatedFleet {
     }
 
     SimulatedFleet(int siteCount, long seed, IntFunction<String> taskOfCohortId) {
+        this(siteCount, seed, taskOfCohortId, id -> List.of());
+    }
+
+    SimulatedFleet(
+            int siteCount, long seed, IntFunction<String> taskOfCohortId, IntFunction<List<String>> labelsOfCohortId) {
         random = new SplittableRandom(seed);
         cohorts = IntStream.range(0, siteCount * COHORTS_PER_SITE)
                 .mapToObj(id -> new GateCohort(
@@ -85,7 +90,8 @@ final class SimulatedFleet {
                         id / COHORTS_PER_SITE,
                         id % 2 == 0 ? "a" : "b",
                         taskOfCohortId.apply(id),
-                        ROBOTS_PER_COHORT))
+                        ROBOTS_PER_COHORT,
+                        labelsOfCohortId.apply(id)))
                 .toList();
         robots = IntStream.range(0, cohorts.size() * ROBOTS_PER_COHORT)
                 .mapToObj(id -> new RobotSecond(id, cohorts.get(id / ROBOTS_PER_COHORT)))

@@ -30,7 +30,8 @@ public final class GateInputs {
                         cohort.siteIndex(),
                         cohort.hardwareRevision(),
                         cohort.task(),
-                        cohort.robotCount()))
+                        cohort.robotCount(),
+                        layout.getLabels(cohort)))
                 .toList();
         int[] cohortIdByRobot = IntStream.range(0, layout.getRobotCount())
                 .map(layout::getCohortIndex)

@@ -76,6 +76,7 @@ public final class ReplayInventory {
                                 .site();
             case KIND_HARDWARE_REVISION -> "hardware revision " + scope.getName();
             case KIND_TASK -> "task " + scope.getName();
+            case KIND_LABEL -> "label " + scope.getName();
             case KIND_FLEET, UNRECOGNIZED -> "all canaries";
         };
     }

@@ -44,6 +44,9 @@ final class DrawInterimTests {
     /** A follower learns of an origin after the leader. Within this time, it still makes the first looks. */
     private static final long MAX_CATCH_UP_MILLIS = 10_000;
 
+    /** A significant look reads every cohort. Further ones would only repeat it and delay its rollback, so they pause for a millisecond per this many. */
+    private static final int COHORTS_PER_PAUSE_MILLI = 60;
+
     private static final class ScopeTest {
         final int scope;
         final int metric;
@@ -78,6 +81,7 @@ final class DrawInterimTests {
     private final List<ScopeTest> tests = new ArrayList<>();
     private final @Nullable ScopeTest[] testsByScopeAndMetric;
     private long nextLookMillis;
+    private long pauseEndMillis;
 
     DrawInterimTests(RolloutContext context, FindingBuffer findingBuffer, int stageIndex, Origin origin) {
         this.context = context;
@@ -147,7 +151,7 @@ final class DrawInterimTests {
             return;
         }
         nextLookMillis = Long.MAX_VALUE;
-        boolean significant = false;
+        boolean significant = context.getTimeMillis() < pauseEndMillis;
         for (int window = 0; window < windowMillis.length; window++) {
             if (context.getTimeMillis() >= windowEndMillis[window]) {
                 for (ScopeTest test : tests) {
@@ -225,6 +229,7 @@ final class DrawInterimTests {
         }
         int scope = new RateComparison(context, test.metric, startMillis, cohort -> 1).narrowScope(test.scope);
         findingBuffer.add(Finding.ofExperiment(Evidence.Rule.RULE_LOOK, scope, test.metric, experiment));
+        pauseEndMillis = context.getTimeMillis() + context.layout.getCohortCount() / COHORTS_PER_PAUSE_MILLI;
         return true;
     }
 

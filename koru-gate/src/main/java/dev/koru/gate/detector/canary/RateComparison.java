@@ -351,12 +351,14 @@ public final class RateComparison {
             layout.getMembers(scope)
         };
         for (int[] tier : tiers) {
-            int strongest = Arrays.stream(tier)
-                    .boxed()
-                    .max(Comparator.comparingDouble(
-                            area -> computeStrength(area, cohort -> layout.isMember(cohort, scope))))
+            double[] strengths = Arrays.stream(tier)
+                    .mapToDouble(area -> computeStrength(area, cohort -> layout.isMember(cohort, scope)))
+                    .toArray();
+            int strongestIndex = IntStream.range(0, tier.length)
+                    .reduce((first, second) -> strengths[second] > strengths[first] ? second : first)
                     .orElseThrow();
-            double strength = computeStrength(strongest, cohort -> layout.isMember(cohort, scope));
+            int strongest = tier[strongestIndex];
+            double strength = strengths[strongestIndex];
             if (strength >= widerStrength + ATTRIBUTION_MARGIN
                     && computeStrength(scope, cohort -> !layout.isMember(cohort, strongest)) < ATTRIBUTION_MARGIN) {
                 best = strongest;

@@ -13,8 +13,8 @@ final class AnomalyThresholds {
     /** The withdrawal of a small scope is cheap and reversible, so it needs a probability of only about a fifth. */
     static final double MIN_LOG_ODDS = -1.5;
 
-    /** A probe starts at most 2 above its threshold, and must not count as clear for that alone. */
-    private static final double MAX_LOG_ODDS = PosteriorDetector.CLEAR_LOG_ODDS - 3;
+    /** A probe starts at most 3 above its threshold, and must not count as clear for that alone. */
+    private static final double MAX_LOG_ODDS = PosteriorDetector.CLEAR_LOG_ODDS - 4;
 
     /**
      * The threshold grows with the logarithm of the events that a scope's robots on the candidate usually have in this time. A busy
@@ -29,6 +29,9 @@ final class AnomalyThresholds {
     private static final double INCREASE_PER_FLEET = 25;
 
     private static final double MAX_CLEARS_INCREASE = 6;
+
+    /** The same for all metrics at one site, without a limit. A shock of an unusual size has any odds against the usual one. */
+    private static final double SHOCK_INCREASE_PER_FLEET = 300;
 
     private static final double MEMORY_SECONDS = 2 * 86_400;
 
@@ -69,16 +72,14 @@ final class AnomalyThresholds {
                                         .average()
                                         .orElse(0)
                                 / Math.max(1, layout.getSpec().getSwitchLimit());
-        return Math.min(
-                MAX_LOG_ODDS,
-                MIN_LOG_ODDS
-                        + Math.log1p(rate * RATE_SECONDS)
-                        + (context.stage.getIndex() == 0
-                                        && !context.stage.getSchedule().isLast()
-                                ? FIRST_STAGE_INCREASE
-                                : 0)
-                        + Math.min(MAX_CLEARS_INCREASE, INCREASE_PER_FLEET * clearedShares[getIndex(scope, signal)])
-                        + INCREASE_AT_SWITCH_LIMIT * Math.max(0, 2 * usedShare - 1));
+        double logOdds = MIN_LOG_ODDS
+                + Math.log1p(rate * RATE_SECONDS)
+                + (context.stage.getIndex() == 0 && !context.stage.getSchedule().isLast() ? FIRST_STAGE_INCREASE : 0)
+                + INCREASE_AT_SWITCH_LIMIT * Math.max(0, 2 * usedShare - 1);
+        double clearedShare = clearedShares[getIndex(scope, signal)];
+        return signal == signalCount - 1 && !layout.isPooled(scope)
+                ? logOdds + SHOCK_INCREASE_PER_FLEET * clearedShare
+                : Math.min(MAX_LOG_ODDS, logOdds + Math.min(MAX_CLEARS_INCREASE, INCREASE_PER_FLEET * clearedShare));
     }
 
     /** Records that a probe of {@code robotCount} robots has ended without a rollback. */

@@ -42,6 +42,9 @@ public final class CusumDetector implements Detector {
     /** An anomaly waits for the cohort and site rules, which need no probe, until its rise is this old. */
     private static final long MAX_DEFERRAL_MILLIS = 1_200_000;
 
+    /** After the promotion, the windows test single cohorts until this long after the start of the last stage. */
+    private static final long COHORT_TEST_MILLIS = 43_200_000;
+
     private static final double MAX_IGNORED_WORKING_CHANGE = 0.15;
 
     private static final class ScopeState {
@@ -232,7 +235,10 @@ public final class CusumDetector implements Detector {
             }
             windowSeconds[cohort] = 0;
         }
-        slow.finishWindow(context.getTimeMillis(), this::raiseAnomaly);
+        slow.finishWindow(
+                context.getTimeMillis(),
+                !context.stage.isPromoted() || context.stage.getElapsedMillis() < COHORT_TEST_MILLIS,
+                this::raiseAnomaly);
         repeats.finishWindow();
         mildRises.finishWindow();
     }

@@ -18,6 +18,13 @@ public final class ExpectedRates {
     /** A baseline counts with this many of its standard errors added. */
     private static final double BASELINE_DEVIATIONS = 0.5;
 
+    // Additive harm gives every robot this many times the mean rate of the cohorts more. A cohort's ratio is limited to
+    // this, because
+    // an obstruction would supply the evidence, and is ignored below this, because drift would.
+    private static final double ADDED_RATIO = 4;
+    private static final double MAX_ADDITIVE_RATIO = 16;
+    private static final double MIN_ADDITIVE_RATIO = 3;
+
     private final RolloutContext context;
     private final Layout layout;
     private final Signals signals;
@@ -26,6 +33,9 @@ public final class ExpectedRates {
     // Both by cohort * signal count + signal.
     private final float[] baselineRates;
     private final float[] margins;
+
+    /** By signal, the mean of the cohorts' baseline rates. */
+    private final double[] meanRates;
 
     ExpectedRates(RolloutContext context, Signals signals) {
         this.context = context;
@@ -36,6 +46,7 @@ public final class ExpectedRates {
                 .toArray(SiteLevel[]::new);
         baselineRates = new float[layout.getCohortCount() * signals.getCount()];
         margins = new float[baselineRates.length];
+        meanRates = new double[signals.getCount()];
         readBaselines();
     }
 
@@ -66,6 +77,10 @@ public final class ExpectedRates {
             baselineRates[first + signals.getSum()] = (float) sum;
             margins[first + signals.getSum()] = (float) (toleratedSum / (sum + 1e-30));
         }
+        Arrays.fill(meanRates, 0);
+        for (int index = 0; index < baselineRates.length; index++) {
+            meanRates[index % meanRates.length] += (double) baselineRates[index] / layout.getCohortCount();
+        }
     }
 
     /** Returns the level of the site whose scope is {@code site}. */
@@ -89,6 +104,13 @@ public final class ExpectedRates {
         IntStream.range(0, rates.length).forEach(signal -> level.setBaselineRate(signal, rates[signal]));
     }
 
+    /** Returns the rate ratio of {@code cohort} under harm that adds the same rate to every robot, or the null ratio if that is too small to test. */
+    double getAdditiveRatio(int cohort, int signal) {
+        double ratio =
+                1 + ADDED_RATIO * meanRates[signal] / (baselineRates[cohort * signals.getCount() + signal] + 1e-30);
+        return ratio < MIN_ADDITIVE_RATIO ? OddsTable.NULL_RATIO : Math.min(MAX_ADDITIVE_RATIO, ratio);
+    }
+
     /** Returns the share of its site's expected events that {@code cohort} has. */
     double computeSiteShare(int cohort, int signal) {
         return Math.min(
@@ -100,11 +122,15 @@ public final class ExpectedRates {
 
     /** Returns the best estimate of the rate. */
     public double getRate(int cohort, int signal) {
+        return baselineRates[cohort * signals.getCount() + signal] * getLevel(cohort, signal);
+    }
+
+    /** Returns the factor by which the activity and shocks of the site of {@code cohort} raise its rate. */
+    public double getLevel(int cohort, int signal) {
         SiteLevel site = getSiteLevel(layout.getSite(cohort));
-        return baselineRates[cohort * signals.getCount() + signal]
-                * (signal == signals.getSum()
-                        ? Math.min(MAX_SUM_LEVEL, site.getShiftLevel(signal))
-                        : site.getShiftLevel(signal) * site.getShockLevel(signal));
+        return signal == signals.getSum()
+                ? Math.min(MAX_SUM_LEVEL, site.getShiftLevel(signal))
+                : site.getShiftLevel(signal) * site.getShockLevel(signal);
     }
 
     /** Returns the rate of the events that the {@link RepeatFilter} passes, with the tolerated change and with a margin for the error of its baseline. */

@@ -196,7 +196,7 @@ public final class FloodRule implements Detector {
         return floodingCount >= (context.observations.getRobotCount(cohort) > MIN_ROBOT_COUNT ? MIN_ROBOT_COUNT : 1)
                 && 3 * floodingCount
                         >= (floodingCount > RateComparison.RARE_OBSTRUCTED_ROBOT_COUNT ? 1 : 2) * workingCount
-                && Arrays.stream(layout.getScopes(cohort))
+                && Arrays.stream(layout.getAllScopes(cohort))
                         .noneMatch(scope -> context.offsets.acceptsFlood(scope, metric));
     }
 

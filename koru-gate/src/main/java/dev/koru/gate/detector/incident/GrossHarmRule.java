@@ -210,12 +210,17 @@ public final class GrossHarmRule implements Detector {
         if (alarms.isEmpty()) {
             return;
         }
+        BitSet fleetMetrics = new BitSet();
         for (int index : alarms) {
             int scope = layout.getFirstPooledScope() + index / metricCount;
             int metric = index % metricCount;
             ScopeState detector = detectors[index];
             if (detector.cusum.getScore() >= Cusum.THRESHOLD) {
-                if (isSudden(detector, scope, metric) && !isSharedByControls(detector, scope, metric)) {
+                // The fleet is tested first. Its classes would add only the same rollback.
+                if (!fleetMetrics.get(metric)
+                        && isSudden(detector, scope, metric)
+                        && !isSharedByControls(detector, scope, metric)) {
+                    fleetMetrics.set(metric, scope == layout.getFleetScope());
                     findingBuffer.add(createFinding(detector, scope, metric));
                 }
                 detector.backlog.resetScore();

@@ -144,8 +144,10 @@ public final class PosteriorDetector implements Detector {
             return;
         }
         double odds = 0;
-        for (int scope : layout.getScopes(cohort)) {
-            odds += table.addEvent(getCell(scope, signal)) + table.addEvent(getCell(scope, signals.getSum()));
+        for (int scope : layout.getAllScopes(cohort)) {
+            odds += table.addEvent(getCell(scope, signal), rates.getAdditiveRatio(cohort, signal))
+                    + table.addEvent(
+                            getCell(scope, signals.getSum()), rates.getAdditiveRatio(cohort, signals.getSum()));
         }
         if (odds >= Math.exp(AnomalyThresholds.MIN_LOG_ODDS)) {
             dueCells.set(getCell(cohort, signal));
@@ -155,8 +157,11 @@ public final class PosteriorDetector implements Detector {
     /** Adds working time on the candidate that arrived faster than real time. */
     public void addBacklog(int cohort, double workingSeconds) {
         for (int signal = 0; signal < signalCount && exposedCohorts.get(cohort); signal++) {
-            for (int scope : layout.getScopes(cohort)) {
-                table.addExpectedCount(getCell(scope, signal), rates.getToleratedRate(cohort, signal) * workingSeconds);
+            for (int scope : layout.getAllScopes(cohort)) {
+                table.addExpectedCount(
+                        getCell(scope, signal),
+                        rates.getToleratedRate(cohort, signal) * workingSeconds,
+                        rates.getAdditiveRatio(cohort, signal));
             }
         }
     }
@@ -178,7 +183,7 @@ public final class PosteriorDetector implements Detector {
         for (int due : dueCells.stream().toArray()) {
             dueCells.clear(due);
             int cohort = due / signalCount;
-            int first = findBestCell(Arrays.stream(layout.getScopes(cohort)), due % signalCount);
+            int first = findBestCell(Arrays.stream(layout.getAllScopes(cohort)), due % signalCount);
             if (!isSignificant(first, cohort) || handledCells.get(first)) {
                 continue;
             }
@@ -249,7 +254,9 @@ public final class PosteriorDetector implements Detector {
         int narrower = Math.min(getScope(cell), getScope(otherCell));
         int wider = Math.max(getScope(cell), getScope(otherCell));
         return signals.shareMetric(getSignal(cell), getSignal(otherCell))
-                && Arrays.stream(layout.getMembers(narrower)).anyMatch(cohort -> layout.isMember(cohort, wider));
+                && (layout.isPooled(wider)
+                        ? Arrays.stream(layout.getMembers(narrower)).anyMatch(cohort -> layout.isMember(cohort, wider))
+                        : layout.isMember(layout.getMembers(narrower)[0], wider));
     }
 
     /** Lowers the log odds of {@code cell} to {@code maxLogOdds}, and those of the overlapping cells by as much.  */
@@ -297,8 +304,7 @@ public final class PosteriorDetector implements Detector {
     /** Returns the cell with the highest odds among those of {@code scopes} that share a metric with {@code signal}. */
     public int findBestCell(IntStream scopes, int signal) {
         return streamCells(scopes, signal)
-                .boxed()
-                .max(Comparator.comparingDouble(table::getOdds))
+                .reduce((best, cell) -> table.getOdds(cell) > table.getOdds(best) ? cell : best)
                 .orElseThrow();
     }
 
@@ -323,7 +329,7 @@ public final class PosteriorDetector implements Detector {
     private IntStream streamOverlaps(int scope) {
         BitSet overlaps = new BitSet();
         for (int cohort : layout.getMembers(scope)) {
-            for (int other : layout.getScopes(cohort)) {
+            for (int other : layout.getAllScopes(cohort)) {
                 overlaps.set(other);
             }
         }
@@ -384,7 +390,7 @@ public final class PosteriorDetector implements Detector {
         }
         if (narrowest != cell) {
             double logOdds = getLogOdds(cell);
-            for (int scope : layout.getScopes(cohort)) {
+            for (int scope : layout.getAllScopes(cohort)) {
                 int wider = getCell(scope, getSignal(cell));
                 if (wider > narrowest) {
                     table.scaleOdds(wider, Math.exp(-gain));
@@ -421,7 +427,7 @@ public final class PosteriorDetector implements Detector {
 
     private boolean isSignificant(int cell, int cohort) {
         double odds = table.getOdds(cell);
-        double totalOdds = Arrays.stream(layout.getScopes(cohort))
+        double totalOdds = Arrays.stream(layout.getAllScopes(cohort))
                 .mapToDouble(scope -> table.getOdds(getCell(scope, getSignal(cell))))
                 .sum();
         return Math.log(Math.max(odds, Math.min(totalOdds, MAX_SUPPORT * odds))) >= getThreshold(cell);
@@ -513,14 +519,18 @@ public final class PosteriorDetector implements Detector {
         for (int signal = 0; signal < signalCount; signal++) {
             double rate = workingCount == 0 ? 0 : rates.getToleratedRate(cohort, signal) * workingCount;
             double change = rate - table.getRate(getCell(cohort, signal));
+            double additiveRatio = rates.getAdditiveRatio(cohort, signal);
+            double addedChange =
+                    rate * (additiveRatio - OddsTable.NULL_RATIO) - table.getAddedRate(getCell(cohort, signal));
             // The robots' first summary brings a second of events.
             double firstCount = change > rate / 4 ? change : 0;
             for (int position = 0;
-                    Math.abs(change) > MAX_IGNORED_CHANGE * rate && position < layout.getScopes(cohort).length;
+                    Math.abs(change) + Math.abs(addedChange) / additiveRatio > MAX_IGNORED_CHANGE * rate
+                            && position < layout.getAllScopes(cohort).length;
                     position++) {
-                int cell = getCell(layout.getScopes(cohort)[position], signal);
-                table.addRate(cell, change);
-                table.addExpectedCount(cell, firstCount);
+                int cell = getCell(layout.getAllScopes(cohort)[position], signal);
+                table.addRate(cell, change, addedChange);
+                table.addExpectedCount(cell, firstCount, additiveRatio);
             }
         }
     }
@@ -539,8 +549,8 @@ public final class PosteriorDetector implements Detector {
             }
             for (int cohort : layout.getMembers(site)) {
                 double share = exposedCohorts.get(cohort) ? rates.computeSiteShare(cohort, signal) : 0;
-                for (int position = 0; share > 0 && position < layout.getScopes(cohort).length; position++) {
-                    table.addLogGain(getCell(layout.getScopes(cohort)[position], signal), share * logGain);
+                for (int position = 0; share > 0 && position < layout.getAllScopes(cohort).length; position++) {
+                    table.addLogGain(getCell(layout.getAllScopes(cohort)[position], signal), share * logGain);
                 }
             }
         }

@@ -114,12 +114,15 @@ final class WindowCusum {
         runExpectedCounts[getIndex(scope, metric)] = 0;
     }
 
-    /** The window's expected events must have been added. */
-    void finishWindow(long nowMillis, AlarmHandler handler) {
+    /** The window's expected events must have been added. Without {@code testsCohorts}, single cohorts are tested only for silence and crashes. */
+    void finishWindow(long nowMillis, boolean testsCohorts, AlarmHandler handler) {
         IntStream.Builder alarms = IntStream.builder();
         for (int scope = 0; scope < layout.getScopeCount(); scope++) {
             for (int metric = 0; metric < metricCount; metric++) {
-                if (updateScore(scope, metric)) {
+                // Late in the watch, the rises in one cohort that only this test finds are mostly errors of the
+                // baseline.
+                if ((!layout.isCohort(scope) || layout.isAvailability(metric) || testsCohorts)
+                        && updateScore(scope, metric)) {
                     alarms.add(getIndex(scope, metric));
                 }
             }
@@ -144,8 +147,7 @@ final class WindowCusum {
     private boolean updateScore(int scope, int metric) {
         int index = getIndex(scope, metric);
         int count = windowCounts[index];
-        // In a single cohort, the rises that only this test finds are mostly errors of the baseline.
-        if ((count == 0 && scores[index] == 0) || (layout.isCohort(scope) && !layout.isAvailability(metric))) {
+        if (count == 0 && scores[index] == 0) {
             return false;
         }
         scores[index] += (float) Math.min(
