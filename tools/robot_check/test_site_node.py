@@ -68,11 +68,13 @@ class SiteNodeTest(RobotFixture):
             self.wait_for_text(Path(f"{name}-control.log"), "running {")
         self.assertFalse([name for name in self.robot_names[:4] if MODEL in Path(f"{name}-control.log").read_text()])
 
+        probe_count = self.list_decision_kinds().count("probe_start")
         page_count = self.list_decision_kinds().count("page")
         self.proxy.send_signal(signal.SIGCONT)
         reconnection = time.monotonic()
         self.wait_until(lambda: self.list_decision_kinds().count("page") > page_count)
         print(f"page: {time.monotonic() - reconnection:.1f} s after the uplink returned")
+        self.wait_until(lambda: self.list_decision_kinds().count("probe_start") > probe_count)
         while WAITS_FOR_ROLLBACK and "rollback" not in self.list_decision_kinds():
             self.assertLess(time.monotonic() - reconnection, 900, run_koru(f"rollout explain {MODEL}"))
             time.sleep(3)

@@ -253,6 +253,7 @@ public final class SiteNode {
                     .setDigest(watch.getDigest())
                     .setRolloutId(watch.getRolloutId())
                     .setMetric(harm.metricName())
+                    .setFlooded(harm.flood())
                     .setReason(
                             harm.flood()
                                     ? "without an uplink, the site node saw a flood of " + harm.metricName()

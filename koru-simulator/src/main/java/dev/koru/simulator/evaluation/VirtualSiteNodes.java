@@ -2,13 +2,20 @@ package dev.koru.simulator.evaluation;
 
 import dev.koru.gate.offline.OfflineGate;
 import dev.koru.gate.site.SiteDetector;
+import dev.koru.gate.state.CohortHold;
+import dev.koru.protocol.wire.GateStep;
+import dev.koru.protocol.wire.Hold;
 import dev.koru.simulator.fleet.FleetLayout;
 import dev.koru.simulator.fleet.FleetLayout.Site;
 import dev.koru.simulator.fleet.FleetModel;
 import dev.koru.simulator.fleet.ReportFeed;
 import dev.koru.simulator.fleet.SiteNetworkListener;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +37,10 @@ final class VirtualSiteNodes implements SiteNetworkListener {
     private final int[] outageStartSeconds;
     private final @Nullable SiteDetector[] detectors;
     private final BitSet changedSites = new BitSet();
-    private final BitSet heldSites = new BitSet();
+    /** By site index, the holds that its robots will report when the uplink returns. */
+    private final Map<Integer, List<CohortHold>> unreportedHolds = new HashMap<>();
+    /** By cohort id. */
+    private final Map<Integer, CohortHold> reportedHolds = new TreeMap<>();
 
     VirtualSiteNodes(FleetModel model, OfflineGate gate, ReportFeed feed, CostTracker costs, Consumer<String> log) {
         this.model = model;
@@ -76,14 +86,21 @@ final class VirtualSiteNodes implements SiteNetworkListener {
             if (outageCounts[index] == 0) {
                 detectors[index] = null;
                 changedSites.clear(index);
-                releaseHold(site);
+                reportHolds(site);
             } else if (detector != null) {
                 detector.advanceTime(feed.getTimeMillis());
                 detector.detectHarm(false).ifPresent(harm -> placeHold(site, harm));
-            } else if (feed.getElapsedSeconds() == outageStartSeconds[index] + NOTICE_SECONDS
-                    && !heldSites.get(index)) {
+            } else if (feed.getElapsedSeconds() == outageStartSeconds[index] + NOTICE_SECONDS) {
                 startDetector(site);
             }
+        }
+    }
+
+    /** Ends the holds that {@code step} releases. Call it after the step's assignments have reached the feed. */
+    void releaseHolds(GateStep step) {
+        for (int cohortId : step.getReleasedHoldCohortIdsList()) {
+            reportedHolds.remove(cohortId);
+            feed.setHeld(layout.getCohorts().get(cohortId), false);
         }
     }
 
@@ -98,17 +115,35 @@ final class VirtualSiteNodes implements SiteNetworkListener {
     }
 
     private void placeHold(Site site, SiteDetector.Harm harm) {
-        log.accept("the node of " + site.name() + " holds the candidate for " + harm.metricName());
+        log.accept("the node of " + site.name() + " holds the candidate for " + harm.metricName() + " after "
+                + Math.round(feed.sumExcessIncidents()) + " excess incidents");
         costs.recordHold();
         detectors[site.index()] = null;
-        heldSites.set(site.index());
-        site.cohorts().forEach(cohort -> feed.setHeld(cohort, true));
+        OptionalInt metricId = IntStream.range(0, model.getMetrics().getCount())
+                .filter(metric -> model.getMetrics().getMetric(metric).name().equals(harm.metricName()))
+                .map(metric -> GateInputs.getMetricId(model.getMetrics(), metric))
+                .findFirst();
+        unreportedHolds.put(
+                site.index(),
+                site.cohorts().stream()
+                        .filter(cohort -> gate.isOnCandidate(cohort.index()))
+                        .map(cohort -> new CohortHold(
+                                cohort.index(),
+                                cohort.getEndRobot() - cohort.firstRobot(),
+                                Hold.Source.SOURCE_SITE_DETECTOR,
+                                metricId,
+                                harm.flood()))
+                        .toList());
+        site.cohorts().stream()
+                .filter(cohort -> gate.isOnCandidate(cohort.index()))
+                .forEach(cohort -> feed.setHeld(cohort, true));
     }
 
-    private void releaseHold(Site site) {
-        if (heldSites.get(site.index())) {
-            heldSites.clear(site.index());
-            site.cohorts().forEach(cohort -> feed.setHeld(cohort, false));
+    private void reportHolds(Site site) {
+        List<CohortHold> holds = unreportedHolds.remove(site.index());
+        if (holds != null && !gate.hasEnded()) {
+            holds.forEach(hold -> reportedHolds.put(hold.cohortId(), hold));
+            gate.setHolds(List.copyOf(reportedHolds.values()));
         }
     }
 
