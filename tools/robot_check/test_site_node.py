@@ -75,7 +75,7 @@ class SiteNodeTest(RobotFixture):
         self.wait_until(lambda: self.list_decision_kinds().count("page") > page_count)
         print(f"page: {time.monotonic() - reconnection:.1f} s after the uplink returned")
         self.wait_until(lambda: self.list_decision_kinds().count("probe_start") > probe_count)
-        while WAITS_FOR_ROLLBACK and "rollback" not in self.list_decision_kinds():
+        while WAITS_FOR_ROLLBACK and not {"rollback", "cohort_rollback"} & set(self.list_decision_kinds()):
             self.assertLess(time.monotonic() - reconnection, 900, run_koru(f"rollout explain {MODEL}"))
             time.sleep(3)
         print(f"end: {time.monotonic() - reconnection:.1f} s after the uplink returned")
