@@ -27,6 +27,7 @@ WAITS_FOR_ROLLBACK = "KORU_SITE_ROBOT_COUNT" in os.environ
 PROXY = {"https_proxy": "http://127.0.0.1:3128", "no_proxy": ""}
 NODE = "site-node"
 MODEL = "promoted"
+PREVIOUS_MODEL = "previous"
 
 
 def setUpModule() -> None:
@@ -36,20 +37,22 @@ def setUpModule() -> None:
 class SiteNodeTest(RobotFixture):
     def test_holds_a_good_model_on_command_and_a_flooding_one_by_itself(self) -> None:
         self.start_site()
-        self.promote_site_model()
+        # A probe would keep the site off this model for minutes after the release.
+        self.promote_site_model(PREVIOUS_MODEL, probes=False)
 
         self.proxy.send_signal(signal.SIGSTOP)
         self.assertIn(
-            f"keeps {ROBOT_COUNT} robots off {MODEL}", run_koru(f"site revert --directory {NODE} --reason noise")
+            f"keeps {ROBOT_COUNT} robots off {PREVIOUS_MODEL}", run_koru(f"site revert --directory {NODE} --reason noise")
         )
         self.wait_for_models(GOOD_MODEL, "command")
         self.wait_until(lambda: self.get_node_status()["uplink_down"])
         self.proxy.send_signal(signal.SIGCONT)
-        self.wait_until(lambda: "page" in self.list_decision_kinds())
+        self.wait_until(lambda: "page" in self.list_decision_kinds(PREVIOUS_MODEL))
         run_koru(f"robot release --site {self.robot_id} --reason test")
-        self.wait_for_models(MODEL, "return")
+        self.wait_for_models(PREVIOUS_MODEL, "return")
         self.wait_until(lambda: not self.get_node_status()["holds"])
 
+        self.promote_site_model(MODEL, probes=True)
         self.proxy.send_signal(signal.SIGSTOP)
         self.wait_until(lambda: self.get_node_status()["uplink_down"])
         self.node.kill()
@@ -57,7 +60,7 @@ class SiteNodeTest(RobotFixture):
         Path("flood").touch()
         onset = time.monotonic()
         self.start_node()
-        self.wait_for_models(GOOD_MODEL, "flood, with a restart of the node", onset)
+        self.wait_for_models(PREVIOUS_MODEL, "flood, with a restart of the node", onset)
         self.assertIn(
             "koru_site_holds 1\n", run_command("curl", "--silent", "--noproxy", "*", "http://127.0.0.1:7400/metrics")
         )
@@ -115,16 +118,16 @@ class SiteNodeTest(RobotFixture):
         )
         self.robot_processes[name] = [agent, control]
 
-    def promote_site_model(self) -> None:
-        Path("model").write_text(MODEL)
-        run_koru(f"model register model --name {MODEL}")
+    def promote_site_model(self, model: str, probes: bool) -> None:
+        Path("model").write_text(model)
+        run_koru(f"model register model --name {model}")
         stages = [{"percent": 100, "min_soak_seconds": 3600}]
-        spec = {"name": MODEL, "model": MODEL, "selector": {"sites": [self.robot_id]}, "stages": stages}
-        Path("rollout.yaml").write_text(json.dumps(spec))
+        spec = {"name": model, "model": model, "selector": {"sites": [self.robot_id]}, "stages": stages}
+        Path("rollout.yaml").write_text(json.dumps({**spec, "probes": probes}))
         run_koru("rollout start rollout.yaml")
-        self.wait_for_models(MODEL, "rollout")
-        run_koru(f"rollout advance {MODEL} --override --reason test")
-        self.wait_until(lambda: self.get_node_status()["watched_models"] == [MODEL])
+        self.wait_for_models(model, "rollout")
+        run_koru(f"rollout advance {model} --override --reason test")
+        self.wait_until(lambda: self.get_node_status()["watched_models"] == [model])
         self.wait_until(
             lambda: any(NODE in line and "127.0.0.1:7400" in line for line in run_koru("cluster status").splitlines())
         )
@@ -132,8 +135,8 @@ class SiteNodeTest(RobotFixture):
     def get_node_status(self) -> dict[str, Any]:
         return dict(json.loads(run_koru(f"site status --json --directory {NODE}"))["node"])
 
-    def list_decision_kinds(self) -> list[str]:
-        history = json.loads(run_koru(f"rollout history {MODEL} --json"))
+    def list_decision_kinds(self, rollout: str = MODEL) -> list[str]:
+        history = json.loads(run_koru(f"rollout history {rollout} --json"))
         return [decision["kind"] for decision in history["items"]]
 
     def wait_for_models(self, model: str, label: str, start: float | None = None) -> None:

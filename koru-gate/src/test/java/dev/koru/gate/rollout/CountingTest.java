@@ -122,7 +122,10 @@ class CountingTest {
         fleet.runFor(Duration.ofMinutes(20));
 
         fleet.assertNoRollback();
-        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED)).isEmpty();
+        // The rise is late harm at each of the five sites, which pages and starts probes.
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_ALARM))
+                .hasSize(5)
+                .allMatch(page -> page.getEvidence().getRule() == Evidence.Rule.RULE_LATE_HARM);
     }
 
     @Test

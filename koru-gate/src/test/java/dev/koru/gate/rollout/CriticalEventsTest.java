@@ -94,6 +94,7 @@ class CriticalEventsTest {
         addEvents(counter, "wsw");
         PartitionCounter restored =
                 PartitionCounter.fromSnapshot(counter.createSnapshot().toByteArray());
+        restored.setLateCounting(true);
 
         addEvents(counter, "wwsww");
         addEvents(restored, "wwsww");

@@ -161,6 +161,7 @@ final class RolloutTrial {
         Optional<GateStep> step = gate.advanceTime(feed.getTimeMillis());
         if (step.isPresent() && !lastStageEnded) {
             applyStep(step.get(), false);
+            siteNodes.releaseHolds(step.get());
         }
     }
 
