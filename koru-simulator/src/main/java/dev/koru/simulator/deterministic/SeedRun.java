@@ -39,7 +39,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One seed: a safety phase with random commands under random faults, then a liveness phase, then the history check. A {@link StaleRevertRun} with the same seed follows, for every third seed a {@link RestoreRun}, for every fourth a {@link SiteOutageRun}, and for every fifth a {@link GateCountRun}. Every fourth seed repeats its own run and its restore with three components. */
+/** One seed: a safety phase with random commands under random faults, then a liveness phase, then the history check. A {@link StaleRevertRun} with the same seed follows, for every third seed a {@link RestoreRun}, for every fourth a {@link SiteOutageRun}, and for every fifth a {@link GateCountRun}. Every fourth seed repeats its own run and its restore with three components. Every eighth repeats its own run with {@link VirtualHolds}. */
 public final class SeedRun {
     private static final Logger LOG = LoggerFactory.getLogger(SeedRun.class);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
@@ -47,6 +47,7 @@ public final class SeedRun {
     private static final Duration WATCH_TIMEOUT = Duration.ofMinutes(10);
     private static final int WATCH_SEED_INTERVAL = 5;
     private static final int REPLACEMENT_SEED_INTERVAL = 2;
+    private static final int HOLD_SEED_INTERVAL = 8;
     private static final int REGION_SEED_INTERVAL = 3;
     private static final int RESTORE_SEED_INTERVAL = 3;
     private static final int GATE_COUNT_SEED_INTERVAL = 5;
@@ -72,6 +73,7 @@ public final class SeedRun {
 
     private final List<String> otherComponents;
     private Optional<VirtualRequirements> requirements = Optional.empty();
+    private Optional<VirtualHolds> holds = Optional.empty();
 
     private SeedRun(long seed, List<String> otherComponents) throws IOException {
         this.seed = seed;
@@ -111,6 +113,9 @@ public final class SeedRun {
             if (seed % COMPONENT_SEED_INTERVAL == 1) {
                 otherFailures.addAll(runWithComponents(seed).failures());
             }
+            if (seed % HOLD_SEED_INTERVAL == 2) {
+                otherFailures.addAll(runWithHolds(seed).failures());
+            }
             return run.checkHistory(faults, otherFailures);
         } catch (IOException | RuntimeException | AssertionError e) {
             LOG.info("Seed {} failed", seed, e);
@@ -125,6 +130,17 @@ public final class SeedRun {
         run.runLivenessPhase();
         return run.checkHistory(
                 faults, seed % RESTORE_SEED_INTERVAL == 0 ? RestoreRun.runSeed(seed, OTHER_COMPONENTS) : List.of());
+    }
+
+    static SeedResult runWithHolds(long seed) throws IOException {
+        LOG.info("Repeating seed {} with holds, guards and pins", seed);
+        SeedRun run = new SeedRun(seed, List.of());
+        VirtualHolds holds = new VirtualHolds(run.simulation, run.fleet, run.client);
+        run.holds = Optional.of(holds);
+        FaultSchedule faults = run.runSafetyPhase();
+        run.waitUntil("release every hold", CONVERGENCE_TIMEOUT, holds::tryReleaseAll);
+        run.runLivenessPhase();
+        return run.checkHistory(faults, List.of());
     }
 
     /** Puts the virtual time into each log line, through the thread name. */
@@ -149,6 +165,10 @@ public final class SeedRun {
         fleet.startRobots(
                 cluster.listGatewayAddresses(),
                 rotation.map(VirtualRotation::getRobotVerifier).orElse(SharedCredentials.VERIFIER));
+        holds.ifPresent(present -> {
+            retryCommand("start the holds", () -> present.start(operator));
+            retryCommand("promote a model", operator::promoteModel);
+        });
         SplittableRandom random = simulation.getRandom();
         long endMillis = simulation.getTimeMillis() + random.nextLong(40_000, 240_000);
         if (!otherComponents.isEmpty()) {
@@ -164,6 +184,7 @@ public final class SeedRun {
         while (simulation.getTimeMillis() <= endMillis) {
             try {
                 chooseOperator().issueRandomCommand();
+                holds.ifPresent(VirtualHolds::issueRandomCommand);
                 rotation.filter(present -> random.nextBoolean()).ifPresent(VirtualRotation::tryAdvance);
             } catch (ApiException e) {
                 LOG.info("A command failed at {} ms: {}", simulation.getTimeMillis(), e.getMessage());

@@ -1,5 +1,6 @@
 package dev.koru.simulator.deterministic;
 
+import dev.koru.api.rollout.GuardSpec;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
@@ -59,6 +60,7 @@ final class VirtualOperator {
     private final Map<String, Long> revocationMillis = new HashMap<>();
 
     private UnaryOperator<ModelManifest.Builder> declaration = UnaryOperator.identity();
+    private List<GuardSpec> guards = List.of();
     private int modelCount;
     private int remainingNodeChanges;
 
@@ -122,6 +124,11 @@ final class VirtualOperator {
         client.mutate((api, context) -> api.fleet().importInventory(context, fleet.getInventory()));
         client.mutate((api, context) -> api.reports().importHistory(context, fleet.getHistory()));
         registerModel(VirtualModel.INSTALLED);
+    }
+
+    /** Gives the further rollouts these guards instead of the default ones. */
+    void setGuards(List<GuardSpec> newGuards) {
+        guards = newGuards;
     }
 
     void setNodeFailureTimeout(int seconds) {
@@ -201,7 +208,7 @@ final class VirtualOperator {
         client.decide(
                 DecisionKind.START,
                 spec.name(),
-                (api, context) -> api.rollouts().startRollout(context, spec));
+                (api, context) -> api.rollouts().startRollout(context, guards.isEmpty() ? spec : spec.withLocalGuards(guards)));
         return model;
     }
 

@@ -1,5 +1,6 @@
 package dev.koru.simulator.deterministic;
 
+import dev.koru.protocol.wire.Hold;
 import com.google.protobuf.ByteString;
 import dev.koru.agent.fencing.SignatureVerifier;
 import dev.koru.protocol.Components;
@@ -37,6 +38,7 @@ final class VirtualRobot implements RobotHost {
     private int diskFaultCount;
     private boolean startedOnFaultyDisk;
     private boolean reporting = true;
+    private @Nullable EventLoop agentLoop;
     private @Nullable VirtualModel floodingModel;
 
     VirtualRobot(Simulation simulation, String name, List<NodeAddress> gateways, Map<Long, Integer> takeoverIntervals) {
@@ -124,6 +126,13 @@ final class VirtualRobot implements RobotHost {
         floodingModel = model;
     }
 
+    /** Has no effect while no agent runs. */
+    void placeHold(Hold request) {
+        if (machine.isRunning() && agentLoop != null) {
+            agentLoop.execute(() -> robot.placeHold(request));
+        }
+    }
+
     void stopReporting() {
         reporting = false;
     }
@@ -146,6 +155,7 @@ final class VirtualRobot implements RobotHost {
         if (!machine.isRunning()) {
             Environment environment = machine.start();
             EventLoop eventLoop = environment.createEventLoop("agent");
+            agentLoop = eventLoop;
             eventLoop.execute(() -> {
                 startedOnFaultyDisk = diskFaultCount > 0;
                 for (String component : pendingComponents) {
@@ -178,6 +188,9 @@ final class VirtualRobot implements RobotHost {
             }
             robot.submitReport(new HealthReport(
                     1000, true, 0, 0, takeoverCount, 0, simulation.getRandom().nextInt(3)));
+            if (takeoverCount > 0) {
+                robot.recordNewHolds();
+            }
         }
     }
 }

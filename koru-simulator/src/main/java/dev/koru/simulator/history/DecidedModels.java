@@ -6,7 +6,7 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Only a decision changes a robot's known-good model, no revoked model returns, a robot follows a probe to the old model,
+ * Only a decision or a hold changes a robot's known-good model, no revoked model returns, a robot follows a probe to the old model,
  * and no rollback stops it unless a move has just left it without a usable model. No simulated operator orders a stop.
  */
 record DecidedModels(History history, DecisionLog log, Bounds bounds) implements Invariant {
@@ -57,6 +57,7 @@ record DecidedModels(History history, DecisionLog log, Bounds bounds) implements
                 .anyMatch(activation -> activation.revertStartMillis() == event.getTimeMillis()
                         && hasAccepted(robot, activation.modelId(), event.getTimeMillis() - bounds.revertMillis())
                         && activation.modelId() == directive.getKnownGoodModelId()
+                        && !ObeyedHolds.isHeld(robot, activation.modelId(), event.getTimeMillis())
                         && !log.hasRollback(activation.modelId()))) {
             brokenRule = Rule.SWITCH_WITHOUT_DECISION;
         }
@@ -132,7 +133,7 @@ record DecidedModels(History history, DecisionLog log, Bounds bounds) implements
 
     /**
      * A robot must leave a model that its directive no longer names, unless a later one names it again. The change from a
-     * known-good model to a later promotion is no revert: it needs a download and a grant, so it has no deadline.
+     * known-good model to a later promotion is no revert: it needs a download and a grant, so it has no deadline. A pinned robot, and one that holds the old model, take no part in the probe.
      */
     private void checkOldArm(
             RobotTimeline robot,
@@ -149,6 +150,8 @@ record DecidedModels(History history, DecisionLog log, Bounds bounds) implements
                     && namesModel(previous, modelId)
                     && !namesModel(next, modelId)
                     && assignment.allowsCandidate(modelId)
+                    && !next.getPinned()
+                    && !ObeyedHolds.isHeld(robot, next.getKnownGoodModelId(), timeMillis)
                     && !(modelId == previous.getKnownGoodModelId()
                             && assignment.isSuperseded(modelId, next.getKnownGoodModelId()))
                     && robot.getEvents().stream()

@@ -173,6 +173,14 @@ public final class DecisionLog {
                 .map(DecisionLog::getStamp);
     }
 
+    /** Returns whether a decision through {@code stamp} has pinned the robot to the model, or to any if {@code modelId} is 0. */
+    boolean hasPin(String robotName, long modelId, Stamp stamp) {
+        return decisions.stream()
+                .anyMatch(decision -> decision.stamp().compareTo(stamp) <= 0
+                        && decision.reason().startsWith("Robot " + robotName + " is pinned")
+                        && (modelId == 0 || getModelId(decision) == modelId));
+    }
+
     boolean hasRollback(long modelId) {
         return rollbacks.stream().anyMatch(decision -> getModelId(decision) == modelId);
     }

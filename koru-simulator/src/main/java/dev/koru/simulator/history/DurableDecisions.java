@@ -116,7 +116,8 @@ record DurableDecisions(History history, DecisionLog log) implements Invariant {
         boolean masked = directive.getCandidateModelId() == 0
                 && directive.getRevokedModelIdsList().stream()
                         .anyMatch(modelId -> assignment.allowsCandidate(modelId) && log.hasRollback(modelId));
-        if (!masked && !assignment.allowsCandidate(directive.getCandidateModelId())) {
+        boolean pinned = directive.getPinned() && log.hasPin(robot.getName(), directive.getCandidateModelId(), stamp);
+        if (!masked && !pinned && !assignment.allowsCandidate(directive.getCandidateModelId())) {
             violations.add(
                     Rule.DIRECTIVE_NOT_SAVED,
                     "%s got candidate %016x at %s, which the log does not give to cohort %d"

@@ -56,6 +56,7 @@ public final class HistoryChecker {
                 new ExactReportCounts(history),
                 new TimelyReverts(history, log, bounds),
                 new ObeyedOrders(history, log, bounds),
+                new ObeyedHolds(log, bounds),
                 new SafetyWithoutMajority(history, bounds));
     }
 

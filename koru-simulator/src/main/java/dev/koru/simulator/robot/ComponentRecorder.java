@@ -1,5 +1,8 @@
 package dev.koru.simulator.robot;
 
+import dev.koru.simulator.wire.PlacedHold;
+import dev.koru.protocol.wire.Hold;
+import java.util.ArrayList;
 import dev.koru.protocol.Components;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.DesiredState;
@@ -30,6 +33,7 @@ final class ComponentRecorder {
     private final Map<Integer, Integer> cohortIdsByStableId = new HashMap<>(2);
     private @Nullable ReceivedDirective lastDirective;
     private List<Long> lastOrderIds = List.of();
+    private final List<Long> holdIds = new ArrayList<>(0);
     private long lastRequestedModelId;
 
     ComponentRecorder(String robotName, String component, long installedModelId, LongSupplier clock) {
@@ -103,6 +107,21 @@ final class ComponentRecorder {
         lastOrderIds = orders.stream().map(RevertOrder::getOrderId).toList();
     }
 
+    /** Returns false, and records nothing, for a known hold. {@code fallbackModelId} is 0 if it is unknown. */
+    boolean recordHold(Hold hold, long fallbackModelId) {
+        if (holdIds.contains(hold.getHoldId())) {
+            return false;
+        }
+        holdIds.add(hold.getHoldId());
+        long modelId = ModelDigests.toModelId(hold.getDigest());
+        addEvent(RobotEvent.newBuilder().setHold(PlacedHold.newBuilder()
+                .setHoldId(hold.getHoldId())
+                .setModelId(modelId)
+                .setReverts(fallbackModelId != 0 && fallbackModelId != modelId)
+                .setFallbackModelId(fallbackModelId)));
+        return true;
+    }
+
     synchronized void recordStatus() {
         history.addStatusMillis(clock.getAsLong());
     }
@@ -134,6 +153,8 @@ final class ComponentRecorder {
                 .setCandidateModelId(
                         ModelDigests.toModelId(desired.getCandidate().getDigest()))
                 .setRolloutId(desired.getRolloutId())
+                .addAllReleasedHoldIds(desired.getReleasedHoldIdsList())
+                .setPinned(desired.getPinned())
                 .addAllRevokedModelIds(desired.getRevokedDigestsList().stream()
                         .map(ModelDigests::toModelId)
                         .toList())

@@ -1,5 +1,6 @@
 package dev.koru.simulator.robot;
 
+import dev.koru.protocol.wire.Hold;
 import static java.util.Objects.requireNonNull;
 
 import dev.koru.protocol.Components;
@@ -112,6 +113,15 @@ final class RobotRecorder {
         host.onModelRunning(component, modelId);
     }
 
+    /** See {@link ComponentRecorder#recordHold}. */
+    boolean recordHold(Hold hold, long fallbackModelId) {
+        return findRecorder(hold.getComponent()).filter(recorder -> recorder.recordHold(hold, fallbackModelId)).isPresent();
+    }
+
+    void recordSavedHold(Hold hold) {
+        addEvent(hold.getComponent(), RobotEvent.newBuilder().setSavedHoldId(hold.getHoldId()));
+    }
+
     void recordDiskFaulty(boolean faulty) {
         reports.setDiskFaulty(faulty);
     }
@@ -171,6 +181,7 @@ final class RobotRecorder {
 
     private void recordFrame(ReportFrame frame) {
         addSendTime(leaseNonces, frame.getLeaseNonce());
+        frame.getHoldsList().forEach(hold -> recordHold(hold, 0));
         if (frame.hasStatus()) {
             components.values().forEach(ComponentRecorder::recordStatus);
         }

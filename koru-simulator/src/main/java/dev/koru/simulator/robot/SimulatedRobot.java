@@ -252,6 +252,24 @@ public final class SimulatedRobot {
     /** Places a hold, as {@code koru agent revert} or a site node does. */
     public void placeHold(Hold request) {
         boot.ifPresent(current -> current.agent().placeHold(request));
+        recordNewHolds();
+    }
+
+    /** Records the holds that the agent has just placed. Otherwise the history has them from their upload. */
+    public void recordNewHolds() {
+        boot.map(Boot::agent).ifPresent(agent -> agent.listHolds().forEach(hold -> {
+            long fallbackModelId = Components.findStatus(agent.getStatus(), hold.getComponent())
+                    .map(status -> status.getKnownGoodModelId())
+                    .orElse(0L);
+            if (recorder.recordHold(hold, fallbackModelId)) {
+                agent.saveHolds(hold.getComponent(), () -> recorder.recordSavedHold(hold));
+            }
+        }));
+    }
+
+    /** Returns whether a hold concerns the assigned model of "main". */
+    public boolean isHeld() {
+        return boot.isPresent() && boot.get().agent().getStatus().getHoldId() != 0;
     }
 
     public void crashControlProcess() {
@@ -261,6 +279,7 @@ public final class SimulatedRobot {
     public void crashControlProcess(String component) {
         recorder.recordControlProcessCrash(component);
         boot.map(current -> current.controlProcesses().get(component)).ifPresent(MemoryControlProcess::crash);
+        recordNewHolds();
     }
 
     /** Returns true if the latest start has read the agent's state, or has installed the first model. */
