@@ -198,10 +198,12 @@ final class SiteOutageRun {
                 client.mutate((api, context) ->
                         api.holds().releaseHolds(context, new ReleaseRequest(null, SITE, null, "simulated")));
             }
-            require(
-                    "return to the good model",
-                    Duration.ofMinutes(30),
-                    () -> siteRobots.stream().allMatch(this::runsModel));
+            // The hold has started a probe, which returns the cohorts in turns.
+            List<VirtualRobot> remaining = new ArrayList<>(siteRobots);
+            require("return to the good model", Duration.ofMinutes(30), () -> {
+                remaining.removeIf(this::runsModel);
+                return remaining.isEmpty();
+            });
         }
         require(
                 "end its node's hold",
