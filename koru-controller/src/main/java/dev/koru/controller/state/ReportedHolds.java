@@ -2,6 +2,8 @@ package dev.koru.controller.state;
 
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
+import dev.koru.controller.proto.Lineage;
+import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.SiteHolds;
 import dev.koru.protocol.wire.Hold;
 import dev.koru.protocol.wire.RobotOverrides;
@@ -9,6 +11,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -61,18 +65,31 @@ public final class ReportedHolds {
                 .mapToObj(index -> new Key(site.getReleasedRobotIds(index), site.getReleasedHoldIds(index)));
     }
 
-    /** Returns the cohorts that have the model as their known-good one, or to which an active rollout may give it. */
+    /** Returns the cohorts that have the model as their known-good one, or to which an active rollout, a probe or a pin may give it. */
     static BitSet findAssignedCohorts(ControllerState state, String digest) {
         if (Models.findIndex(state, digest).isEmpty()) {
             return new BitSet();
         }
+        Set<Long> monitoredIds =
+                Rollouts.listMonitored(state).stream().map(RolloutRecord::getId).collect(Collectors.toSet());
         BitSet cohortIds = Lineages.findCohorts(
                 ComponentStates.selectByModel(state, digest).getLineages(),
-                lineage -> Lineages.isKnownGood(lineage, digest));
+                lineage -> Lineages.isKnownGood(lineage, digest) || isOldArm(lineage, digest, monitoredIds));
+        state.getPinsList().stream()
+                .filter(pin -> pin.getDigest().equals(digest))
+                .forEach(pin -> cohortIds.set(pin.getCohortId()));
         Rollouts.listActive(state).stream()
                 .filter(rollout -> Rollouts.hasModel(rollout, digest))
                 .forEach(rollout -> cohortIds.or(Rollouts.getMemberCohorts(rollout)));
         return cohortIds;
+    }
+
+    /** Returns whether a probe of a watched rollout can give the model to the cohorts of {@code lineage}. */
+    private static boolean isOldArm(Lineage lineage, String digest, Set<Long> monitoredIds) {
+        return Lineages.listFallbacks(lineage).indexOf(digest) == 0
+                && Lineages.findKnownGood(lineage)
+                        .filter(promotion -> monitoredIds.contains(promotion.getRolloutId()))
+                        .isPresent();
     }
 
     private static List<List<?>> selectReleases(ControllerState state) {

@@ -71,6 +71,14 @@ class HoldControlTest {
     }
 
     @Test
+    void recordsAHoldOfTheOldModelThatAProbeOfTheWatchCanAssign() {
+        recordHolds("v1", HOLD_ID, 0);
+
+        assertThat(ReportedHolds.streamGroups(fixture.getState(), "v1")).hasSize(1);
+        assertThat(listPages()).hasSize(1);
+    }
+
+    @Test
     void boundsTheHoldsAndReleasesOfOneRobot() {
         LongStream.rangeClosed(1, 30).forEach(id -> recordHolds("v2", id, 0));
         assertThat(listHeldRobots()).hasSize(HoldRecorder.MAX_HOLDS_PER_ROBOT);

@@ -1,10 +1,10 @@
 package dev.koru.simulator.deterministic;
 
-import dev.koru.api.rollout.GuardSpec;
 import dev.koru.api.robot.HoldQuery;
 import dev.koru.api.robot.PinRequest;
 import dev.koru.api.robot.ReleaseRequest;
 import dev.koru.api.robot.UnpinRequest;
+import dev.koru.api.rollout.GuardSpec;
 import dev.koru.protocol.wire.Hold;
 import dev.koru.testkit.Simulation;
 import java.time.Duration;
@@ -62,7 +62,8 @@ final class VirtualHolds {
                 .findFirst()
                 .map(group -> new ReleaseRequest(
                         null, group.site(), oneRobot ? group.robotIds().get(0) : null, null))
-                .ifPresent(request -> client.mutate((api, context) -> api.holds().releaseHolds(context, request)));
+                .ifPresent(
+                        request -> client.mutate((api, context) -> api.holds().releaseHolds(context, request)));
     }
 
     private void scheduleHold() {

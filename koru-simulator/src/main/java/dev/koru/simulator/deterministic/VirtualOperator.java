@@ -1,6 +1,5 @@
 package dev.koru.simulator.deterministic;
 
-import dev.koru.api.rollout.GuardSpec;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
@@ -14,6 +13,7 @@ import dev.koru.api.report.SplitRequest;
 import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.rollout.FreezeWindow;
+import dev.koru.api.rollout.GuardSpec;
 import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutProgress;
 import dev.koru.api.rollout.RolloutSpec;
@@ -208,7 +208,8 @@ final class VirtualOperator {
         client.decide(
                 DecisionKind.START,
                 spec.name(),
-                (api, context) -> api.rollouts().startRollout(context, guards.isEmpty() ? spec : spec.withLocalGuards(guards)));
+                (api, context) ->
+                        api.rollouts().startRollout(context, guards.isEmpty() ? spec : spec.withLocalGuards(guards)));
         return model;
     }
 

@@ -1,11 +1,11 @@
 package dev.koru.simulator.deterministic;
 
-import dev.koru.protocol.wire.Hold;
 import com.google.protobuf.ByteString;
 import dev.koru.agent.fencing.SignatureVerifier;
 import dev.koru.protocol.Components;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.wire.Hold;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.NodeAddress;

@@ -46,7 +46,8 @@ record FencedActivations(DecisionLog log, Bounds bounds) implements Invariant {
         CohortAssignment assignment = log.getAssignment(grant.getDirective().getCohortId(), stamp);
         boolean assigned = RobotTimeline.isKnownGoodGrant(grant)
                 ? assignment.isPromoted(activation.modelId())
-                : assignment.allowsCandidate(activation.modelId()) || grant.getDirective().getPinned();
+                : assignment.allowsCandidate(activation.modelId())
+                        || grant.getDirective().getPinned();
         if (!assigned) {
             return Optional.of("although no decision through " + stamp + " assigns it");
         }

@@ -36,10 +36,12 @@ record ObeyedHolds(DecisionLog log, Bounds bounds) implements Invariant {
     private void checkRevert(RobotTimeline robot, RobotEvent placement, Violations violations) {
         long holdMillis = placement.getTimeMillis();
         robot.getActivations().stream()
-                .filter(activation -> activation.modelId() == placement.getHold().getModelId()
-                        && activation.startMillis() < holdMillis
-                        && activation.revertStartMillis() > holdMillis + bounds.clockToleranceMillis())
-                .forEach(activation -> violations.add(Rule.HOLD_IGNORED, describeHold(robot, placement) + ", and kept it"));
+                .filter(activation ->
+                        activation.modelId() == placement.getHold().getModelId()
+                                && activation.startMillis() < holdMillis
+                                && activation.revertStartMillis() > holdMillis + bounds.clockToleranceMillis())
+                .forEach(activation ->
+                        violations.add(Rule.HOLD_IGNORED, describeHold(robot, placement) + ", and kept it"));
     }
 
     /** Judges the first switch that leaves the fallback. */
@@ -72,10 +74,11 @@ record ObeyedHolds(DecisionLog log, Bounds bounds) implements Invariant {
         if (endMillis > returnMillis) {
             violations.add(
                     Rule.HOLD_IGNORED, describeHold(robot, placement) + ", and returned at " + returnMillis + " ms");
-        } else if (runsFallback(robot, placement.getHold(), returnMillis) && robot.getEvents().stream()
-                .noneMatch(event -> event.getGrant().getModelId() == modelId
-                        && event.getTimeMillis() >= endMillis
-                        && event.getTimeMillis() <= returnMillis)) {
+        } else if (runsFallback(robot, placement.getHold(), returnMillis)
+                && robot.getEvents().stream()
+                        .noneMatch(event -> event.getGrant().getModelId() == modelId
+                                && event.getTimeMillis() >= endMillis
+                                && event.getTimeMillis() <= returnMillis)) {
             violations.add(
                     Rule.STALE_ACTIVATION,
                     describeHold(robot, placement) + ", and returned at " + returnMillis + " ms without a grant");

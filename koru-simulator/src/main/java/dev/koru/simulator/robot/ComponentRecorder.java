@@ -1,19 +1,19 @@
 package dev.koru.simulator.robot;
 
-import dev.koru.simulator.wire.PlacedHold;
-import dev.koru.protocol.wire.Hold;
-import java.util.ArrayList;
 import dev.koru.protocol.Components;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.Grant;
+import dev.koru.protocol.wire.Hold;
 import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.simulator.wire.PlacedHold;
 import dev.koru.simulator.wire.ReceivedDirective;
 import dev.koru.simulator.wire.ReceivedGrant;
 import dev.koru.simulator.wire.ReceivedOrder;
 import dev.koru.simulator.wire.RobotEvent;
 import dev.koru.simulator.wire.RobotHistory;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,11 +114,12 @@ final class ComponentRecorder {
         }
         holdIds.add(hold.getHoldId());
         long modelId = ModelDigests.toModelId(hold.getDigest());
-        addEvent(RobotEvent.newBuilder().setHold(PlacedHold.newBuilder()
-                .setHoldId(hold.getHoldId())
-                .setModelId(modelId)
-                .setReverts(fallbackModelId != 0 && fallbackModelId != modelId)
-                .setFallbackModelId(fallbackModelId)));
+        addEvent(RobotEvent.newBuilder()
+                .setHold(PlacedHold.newBuilder()
+                        .setHoldId(hold.getHoldId())
+                        .setModelId(modelId)
+                        .setReverts(fallbackModelId != 0 && fallbackModelId != modelId)
+                        .setFallbackModelId(fallbackModelId)));
         return true;
     }
 

@@ -1,6 +1,5 @@
 package dev.koru.simulator.robot;
 
-import dev.koru.protocol.wire.Hold;
 import static java.util.Objects.requireNonNull;
 
 import dev.koru.protocol.Components;
@@ -9,6 +8,7 @@ import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.Grant;
+import dev.koru.protocol.wire.Hold;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RobotMessage;
 import dev.koru.protocol.wire.Summary;
@@ -115,7 +115,9 @@ final class RobotRecorder {
 
     /** See {@link ComponentRecorder#recordHold}. */
     boolean recordHold(Hold hold, long fallbackModelId) {
-        return findRecorder(hold.getComponent()).filter(recorder -> recorder.recordHold(hold, fallbackModelId)).isPresent();
+        return findRecorder(hold.getComponent())
+                .filter(recorder -> recorder.recordHold(hold, fallbackModelId))
+                .isPresent();
     }
 
     void recordSavedHold(Hold hold) {

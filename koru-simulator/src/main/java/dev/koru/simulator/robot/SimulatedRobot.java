@@ -257,14 +257,15 @@ public final class SimulatedRobot {
 
     /** Records the holds that the agent has just placed. Otherwise the history has them from their upload. */
     public void recordNewHolds() {
-        boot.map(Boot::agent).ifPresent(agent -> agent.listHolds().forEach(hold -> {
-            long fallbackModelId = Components.findStatus(agent.getStatus(), hold.getComponent())
-                    .map(status -> status.getKnownGoodModelId())
-                    .orElse(0L);
-            if (recorder.recordHold(hold, fallbackModelId)) {
-                agent.saveHolds(hold.getComponent(), () -> recorder.recordSavedHold(hold));
-            }
-        }));
+        boot.map(Boot::agent)
+                .ifPresent(agent -> agent.listHolds().forEach(hold -> {
+                    long fallbackModelId = Components.findStatus(agent.getStatus(), hold.getComponent())
+                            .map(status -> status.getKnownGoodModelId())
+                            .orElse(0L);
+                    if (recorder.recordHold(hold, fallbackModelId)) {
+                        agent.saveHolds(hold.getComponent(), () -> recorder.recordSavedHold(hold));
+                    }
+                }));
     }
 
     /** Returns whether a hold concerns the assigned model of "main". */

@@ -17,7 +17,11 @@ class ObeyedHoldsTest {
     void holdCandidate() {
         history.activateCandidate(100);
         history.addEvent(5_000)
-                .setHold(PlacedHold.newBuilder().setHoldId(HOLD_ID).setModelId(CANDIDATE).setReverts(true).setFallbackModelId(OLD_MODEL));
+                .setHold(PlacedHold.newBuilder()
+                        .setHoldId(HOLD_ID)
+                        .setModelId(CANDIDATE)
+                        .setReverts(true)
+                        .setFallbackModelId(OLD_MODEL));
     }
 
     @Test
@@ -44,7 +48,8 @@ class ObeyedHoldsTest {
     @Test
     void rejectsAReturnWithoutAGrant() {
         history.switchModel(5_000, OLD_MODEL);
-        history.addEvent(5_500).setDirective(HistoryFixture.createDirective(1, 10, CANDIDATE).addReleasedHoldIds(HOLD_ID));
+        history.addEvent(5_500)
+                .setDirective(HistoryFixture.createDirective(1, 10, CANDIDATE).addReleasedHoldIds(HOLD_ID));
         history.switchModel(6_000, CANDIDATE);
         history.switchModel(9_000, OLD_MODEL);
 
@@ -53,7 +58,8 @@ class ObeyedHoldsTest {
 
     private void leaveAndReturn(long releasedHoldId) {
         history.switchModel(5_000, OLD_MODEL);
-        history.receiveGrant(8_000, 8_010, HistoryFixture.createDirective(1, 10, CANDIDATE).addReleasedHoldIds(releasedHoldId));
+        history.receiveGrant(
+                8_000, 8_010, HistoryFixture.createDirective(1, 10, CANDIDATE).addReleasedHoldIds(releasedHoldId));
         history.switchModel(8_020, CANDIDATE);
         history.switchModel(9_000, OLD_MODEL);
     }
