@@ -38,3 +38,16 @@ rollout that no robot runs, and would have returned to it without a gate.
 
 - An agent without a status entry for a component was first taken for an old one. But a status can predate the component, and `--wait` would then have confirmed a rollback without that robot. The status now has a flag.
 - The observed models of all components were to share one list, because a model id names its component. An installed model is not registered, so its id names none.
+
+## On real processes
+
+Three nodes and 19 agents shared three cores, and one agent was of `9eedafde`. Each other robot had three example control processes. Rollouts of `main` (good), `grasping` (bad) and
+`navigation` (good) started 3 s apart, with a first stage of 50% and 60 s. The good models cause no incidents.
+
+| Run | `grasping` | `navigation` | `main` |
+|---|---|---|---|
+| 1 | Rolled back | Held, by [a polluted history](bugs/component-candidate-in-history.md) | Promoted after 110 s |
+| 2, with that fix | Rolled back after 2 s | Promoted after 70 s | In a probe from 73 s, which was still open at a restore over seven minutes later |
+| 3, at `13e7d5e5` | Rolled back after 1 s | Promoted after 70 s | Promoted after 136 s, and a probe of 30 s |
+
+The rollback itself switched no other component. But the few incidents of the bad model stay in the stage of `main`, and start its probe. No gate can discount them yet.
