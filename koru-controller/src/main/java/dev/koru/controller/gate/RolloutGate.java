@@ -87,6 +87,9 @@ final class RolloutGate implements AutoCloseable {
                 || newRollout.getTargetCohortIdsCount() != rollout.getTargetCohortIdsCount()) {
             partitionIds = Set.of();
         }
+        if (gate != null && countForeignRollbacks(newState) > countForeignRollbacks(state)) {
+            gate.recordForeignRollback(inputs.clock().getTimeMillis());
+        }
         state = newState;
         rollout = newRollout;
         copiesChecked = false;
@@ -189,6 +192,17 @@ final class RolloutGate implements AutoCloseable {
     boolean hasPlan() {
         return !rollout.getGatePlan().isEmpty()
                 && FeatureLevels.getCommittedLevel(state.getSettings()) > FeatureLevels.FIRST;
+    }
+
+    /** Counts the rolled-back rollouts and cohorts of the other components. */
+    private long countForeignRollbacks(ControllerState counted) {
+        return counted.getRolloutsList().stream()
+                .filter(other -> !other.getModel()
+                        .getComponent()
+                        .equals(rollout.getModel().getComponent()))
+                .mapToLong(other -> other.getRolledBackCohortIdsCount()
+                        + (other.getState() == RolloutRecord.State.ROLLED_BACK ? 1L : 0L))
+                .sum();
     }
 
     private Gate createGate() {

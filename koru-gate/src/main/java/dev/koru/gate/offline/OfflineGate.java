@@ -202,6 +202,13 @@ public final class OfflineGate {
         getGate().setHolds(holds);
     }
 
+    /** See {@link Gate#recordForeignRollback}. It does nothing before the rollout's start. */
+    public void recordForeignRollback() {
+        if (gate != null) {
+            gate.recordForeignRollback(counts.getTimeMillis());
+        }
+    }
+
     public Conditions getConditions() {
         return conditions;
     }

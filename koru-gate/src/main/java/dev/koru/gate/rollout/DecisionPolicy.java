@@ -196,11 +196,12 @@ final class DecisionPolicy {
         }
         grossHarm.runDueChecks(decision);
         canaryHarm.runDueChecks(decision);
-        List<Finding> findings =
-                context.findings.takeFindings(finding -> !FloodReversal.awaitsEvents(context, finding));
+        List<Finding> findings = context.findings.takeFindings(finding -> !FloodReversal.awaitsEvents(context, finding)
+                && !context.foreignHarm.isUndecided(finding, context.getTimeMillis()));
         if (!findings.isEmpty() || anomalyFilter.hasDeferrals()) {
             findings.stream()
-                    .filter(finding -> !finding.isAnomaly())
+                    .filter(finding ->
+                            !finding.isAnomaly() && !context.foreignHarm.isExplained(finding, context.getTimeMillis()))
                     .sorted(Comparator.comparingInt(Finding::scope).reversed())
                     .forEach(finding -> {
                         if (!grossHarm.deferFinding(finding, decision) && !canaryHarm.deferFinding(finding, decision)) {

@@ -107,6 +107,11 @@ public final class Gate implements AutoCloseable {
         context.robotHolds.setHolds(holds);
     }
 
+    /** Tells the gate that a candidate of another component has just been rolled back, and so may explain the recent events. */
+    public void recordForeignRollback(long nowMillis) {
+        context.foreignHarm.recordRollback(nowMillis);
+    }
+
     /** Runs the tests that are due, as a follower. Call it about every 50 ms. */
     public void observe(long nowMillis) {
         policy.recordFollowerTick(nowMillis);

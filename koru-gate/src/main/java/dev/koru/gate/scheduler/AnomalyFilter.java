@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 /**
  * Checks an anomaly against the stage's controls in its scope before it starts a probe. If they share the rise, it is
  * dropped. Otherwise a pooled one waits briefly, because the looks or the rate rule are about to decide and a probe would take
- * away their data.
+ * away their data. One that the rollback of another component explains is dropped too.
  */
 public final class AnomalyFilter {
     private static final String KEY = "deferrals";
@@ -87,7 +87,11 @@ public final class AnomalyFilter {
     /** Takes new {@code anomalies} of any scope, and returns all that are to be probed now. */
     public List<Finding> selectDue(List<Finding> anomalies) {
         List<Finding> due = new ArrayList<>();
+        deferrals.removeIf(deferral -> tryExplain(toAnomaly(deferral)));
         for (Finding anomaly : anomalies) {
+            if (tryExplain(anomaly)) {
+                continue;
+            }
             if (context.layout.isDense(anomaly.metric())
                     || anomaly.isFlood()
                     || context.offsets.getOffset(anomaly.scope()).getRiseAgeMillis() > 0
@@ -118,7 +122,9 @@ public final class AnomalyFilter {
         }
         // They are released together, so that the strongest of overlapping ones is probed.
         if (context.stage.getSchedule().isLast()
-                || deferrals.stream().anyMatch(deferral -> deferral.getDueMillis() <= context.getTimeMillis())) {
+                || deferrals.stream()
+                        .anyMatch(deferral -> deferral.getDueMillis() <= context.getTimeMillis()
+                                && !context.foreignHarm.isUndecided(toAnomaly(deferral), context.getTimeMillis()))) {
             // The events that raised an anomaly overstate the candidate's rate. Those of the wait do not.
             // After a restart the log lacks both, so it cannot refute the anomaly.
             deferrals.stream()
@@ -131,6 +137,21 @@ public final class AnomalyFilter {
         context.records.writeRecord(
                 KEY, DeferralsRecord.newBuilder().addAllDeferrals(deferrals).build());
         return due;
+    }
+
+    private boolean tryExplain(Finding anomaly) {
+        boolean explained = context.foreignHarm.isExplained(anomaly, context.getTimeMillis());
+        if (explained) {
+            lowerOdds(anomaly);
+        }
+        return explained;
+    }
+
+    private void lowerOdds(Finding anomaly) {
+        if (anomaly.hasOdds()) {
+            int cell = detector.getCell(anomaly);
+            detector.limitOdds(cell, detector.getThreshold(cell) - SHARED_ODDS_MARGIN);
+        }
     }
 
     /** The events of such a scope are from its probe's returns, which the controls do not match. */
@@ -202,9 +223,8 @@ public final class AnomalyFilter {
                 && run.controlCount >= MIN_CONTROL_EVENT_COUNT
                 && run.controlCount * candidateExpectedCount * Math.sqrt(anomaly.getRatio())
                         >= run.candidateCount * controlExpectedCount;
-        if (shared && anomaly.hasOdds()) {
-            int cell = detector.getCell(anomaly);
-            detector.limitOdds(cell, detector.getThreshold(cell) - SHARED_ODDS_MARGIN);
+        if (shared) {
+            lowerOdds(anomaly);
         }
         return shared;
     }

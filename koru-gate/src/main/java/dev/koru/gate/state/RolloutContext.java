@@ -42,6 +42,7 @@ public final class RolloutContext {
     public final SwitchTimer switchTimer;
     public final FindingQueue findings;
     public final RobotHolds robotHolds;
+    public final ForeignHarm foreignHarm;
 
     /** By cohort, its latest probe. */
     private final @Nullable ProbeView[] probesByCohort;
@@ -61,6 +62,7 @@ public final class RolloutContext {
         eventLog = new EventLog(layout, counts.getTimeMillis());
         recountLog = new EventLog(layout, counts.getTimeMillis());
         rawEventLog = new RawEventLog(layout, counts.getTimeMillis());
+        foreignHarm = new ForeignHarm(layout, rawEventLog);
         workLog = new WorkLog(observations, assignments);
         chartLog = new ChartLog(observations, assignments);
         switchTimer = new SwitchTimer(observations, assignments);

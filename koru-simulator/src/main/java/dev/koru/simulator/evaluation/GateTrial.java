@@ -85,7 +85,8 @@ public final class GateTrial {
                         && rollouts.stream().anyMatch(rollout -> !harmed.contains(rollout) && rollout.hasRollback()));
     }
 
-    void recordRollback(TrialResult.Rollback rollback) {
+    void recordRollback(RolloutTrial source, TrialResult.Rollback rollback) {
+        rollouts.stream().filter(other -> !other.equals(source)).forEach(RolloutTrial::recordForeignRollback);
         rollbacks.add(rollback);
     }
 

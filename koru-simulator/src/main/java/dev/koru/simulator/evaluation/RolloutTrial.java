@@ -101,6 +101,10 @@ final class RolloutTrial {
         return finalHarm;
     }
 
+    void recordForeignRollback() {
+        gate.recordForeignRollback();
+    }
+
     boolean isPromoted() {
         return promoted;
     }
@@ -230,8 +234,10 @@ final class RolloutTrial {
                 GateLabels.formatConstant(evidence.getScope().getKind()),
                 evidence.getMetricName());
         rolledBack = true;
-        trial.recordRollback(new TrialResult.Rollback(
-                component.name(), label, GateLabels.formatConstant(evidence.getRule()), !harmed));
+        trial.recordRollback(
+                this,
+                new TrialResult.Rollback(
+                        component.name(), label, GateLabels.formatConstant(evidence.getRule()), !harmed));
         if (!harmed) {
             logDecision("the rollback was false");
         }

@@ -2,12 +2,16 @@ package dev.koru.simulator.evaluation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.simulator.scenario.Scenario;
 import dev.koru.simulator.scenario.ScenarioLoader;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class ComponentTrialTest {
     private static final String FLEET = """
@@ -46,10 +50,63 @@ class ComponentTrialTest {
     }
 
     @Test
+    void harmlessComponentsOutlastTheGrossHarmOfAnother() {
+        List<TrialResult> results = runSmallFleet(List.of());
+
+        assertThat(results).noneMatch(TrialResult::wrongComponent);
+        assertThat(results.stream().flatMap(result -> result.rollbacks().stream()))
+                .extracting(TrialResult.Rollback::component)
+                .hasSize(results.size())
+                .containsOnly("grasping");
+    }
+
+    @Test
+    void rollbackOfOneComponentDoesNotExcuseLaterHarmOfAnother() {
+        assertBothAreRolledBack(runTwoHarmfulComponents("added_per_hour: 3600, onset: 15s"));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void simultaneouslyHarmfulComponentsAreRolledBack() {
+        List<TrialResult> results = runTwoHarmfulComponents("added_per_hour: 1200");
+
+        assertAll(() -> assertBothAreRolledBack(results));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void harmlessComponentOutlastsTwoHarmfulOnes() {
+        List<TrialResult> results = runTwoHarmfulComponents("added_per_hour: 1200");
+
+        assertAll(() -> assertThat(results).noneMatch(TrialResult::wrongComponent));
+    }
+
+    @Test
     void unknownComponentIsRefused() {
         assertThatThrownBy(() -> runTrial("effects: [{component: gripping, factor: 10}]"))
                 .hasMessageContaining(
                         "effects[0] names the component 'gripping', but components has [perception, grasping]");
+    }
+
+    private static void assertBothAreRolledBack(List<TrialResult> results) {
+        assertThat(results)
+                .allSatisfy(result -> assertThat(result.rollbacks())
+                        .extracting(TrialResult.Rollback::component)
+                        .contains("grasping", "navigation"));
+    }
+
+    private static List<TrialResult> runTwoHarmfulComponents(String navigationEffect) {
+        return runSmallFleet(List.of(
+                "evaluation.stage_timeout=1h",
+                "effects=[{component: grasping, added_per_hour: 3600}, {component: navigation, " + navigationEffect
+                        + "}]"));
+    }
+
+    private static List<TrialResult> runSmallFleet(List<String> overrides) {
+        Scenario scenario = ScenarioLoader.load(Path.of("../scenarios/gate/components/small-fleet.yaml"), overrides);
+        return new TrialRunner(1, 40, 1, () -> {})
+                .runTrials(List.of(scenario), GateTrial::runTrial)
+                .get(0);
     }
 
     private static TrialResult runTrial(String effects) {
