@@ -38,6 +38,8 @@ final class AgedCohorts {
     private static final long FLOOD_ONSET_MILLIS = 2000;
     private static final long MAX_FLOOD_WAIT_MILLIS = 8000;
 
+    private static final long MAX_RISE_WAIT_MILLIS = 600_000;
+
     private final SequentialProbe probe;
     private final RolloutContext context;
     private final ProbeRecord.Builder state;
@@ -72,6 +74,13 @@ final class AgedCohorts {
                     .toList();
             state.clearCohorts().addAllCohorts(sample).addAllCohorts(aged).setSampleSize(sample.size());
         }
+    }
+
+    /** Returns whether some have had the rise, and the others may soon. A clear would leave the leak untested. */
+    boolean awaitsRises() {
+        return state.getSequential().getAgedRiseCount() > 0
+                && probe.getElapsedMillis() < MAX_RISE_WAIT_MILLIS
+                && listCohorts().length > 0;
     }
 
     /** Returns whether enough of them have had the rise. */

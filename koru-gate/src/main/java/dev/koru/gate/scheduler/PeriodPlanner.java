@@ -25,6 +25,10 @@ final class PeriodPlanner {
     /** TARGET_EVENT_RATE alone would allow a wide scope many minutes without a return. */
     private static final double MIN_MEAN_PROBABILITY = 1 / 12.0;
 
+    // From this ratio, operators await the verdict, and a few returns give it, so they are this much more frequent.
+    private static final double URGENT_RATIO = 8;
+    private static final double URGENT_SPEEDUP = 1.6;
+
     /** The scope has a return at least this often on average, unless that needs more than MAX_PROBABILITY. */
     private static final double MAX_RETURN_INTERVAL_SECONDS = 300;
 
@@ -129,7 +133,8 @@ final class PeriodPlanner {
                                         .sum()
                         + 1e-12);
         minWeightScale = Math.max(
-                MIN_MEAN_PROBABILITY
+                (ratio >= URGENT_RATIO ? URGENT_SPEEDUP : 1)
+                        * MIN_MEAN_PROBABILITY
                         / Arrays.stream(cohorts)
                                 .mapToDouble(this::computeWeight)
                                 .average()

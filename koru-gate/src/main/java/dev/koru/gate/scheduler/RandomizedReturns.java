@@ -32,7 +32,7 @@ final class RandomizedReturns {
     private static final int MIN_FLOOD_SCORE = -1;
 
     /** About what a harmed return adds to the log e-value, with the periods on the old model between two returns. */
-    private static final double RETURN_LOG_PAYOFF = 2;
+    private static final double RETURN_LOG_PAYOFF = 1.5;
 
     private static final double MAX_BRIEF_SECONDS = 400;
 

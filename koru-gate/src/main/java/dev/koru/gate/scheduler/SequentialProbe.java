@@ -470,7 +470,7 @@ final class SequentialProbe extends Probe implements IncidentProbe {
             stopProof();
             return Outcome.OPEN;
         }
-        if (canClear && logEValue < PROTECTED_LOG_E_VALUE && isRefuted()) {
+        if (canClear && logEValue < PROTECTED_LOG_E_VALUE && isRefuted() && !agedCohorts.awaitsRises()) {
             return Outcome.CLEAR;
         }
         if (logEValue < RESTART_LOG_E_VALUE && record.getBuildUpMillis() == 0) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.koru.count.FleetCounts;
+import dev.koru.gate.explanation.EvidenceBuilder;
 import dev.koru.gate.proto.GateSpec;
 import dev.koru.gate.state.Conditions;
 import dev.koru.protocol.BuiltInMetrics;
@@ -105,6 +106,9 @@ class ExperimentSchedulerTest {
             fleet.gate.failOver();
             assertThat(fleet.gate.explain().probes().get(0).evidence().getHarmProgress())
                     .isEqualTo(progress);
+            assertThat(fleet.gate.explain().probes().get(0).evidence().getNotesList())
+                    .doesNotContain(EvidenceBuilder.WARM_UP_HINT)
+                    .hasSize(1);
             fleet.runFor(Duration.ofSeconds(100));
         }
         assertThat(fleet.awaitRollback(Duration.ZERO).getCohortIdsList()).isEqualTo(SITE_COHORT_IDS);
@@ -233,6 +237,9 @@ class ExperimentSchedulerTest {
 
         assertThat(fleet.awaitRollback(Duration.ofHours(4L * hours)).getCohortIdsList())
                 .isEmpty();
+        // The first is rolled back before the page is due.
+        assertThat(fleet.listNotices(Kind.KIND_ALARM).stream().anyMatch(GateStep.Notice::getPage))
+                .isEqualTo(hours > 2);
     }
 
     @Test
@@ -329,9 +336,10 @@ class ExperimentSchedulerTest {
 
         small.setBehavior(multiplyTakeovers(2.3)
                 .andThen(multiplyTakeovers(1.6, robot -> robot.cohort.task().equals("pack"))));
-        small.runFor(Duration.ofMinutes(15));
+        small.awaitNotice(Kind.KIND_PROBE_STARTED, Duration.ofMinutes(15));
 
-        assertThat(small.listNotices(Kind.KIND_PROBE_STARTED)).anyMatch(notice -> notice.getCohortIdsCount() == 36);
+        assertThat(small.listNotices(Kind.KIND_PROBE_STARTED).get(0).getCohortIdsList())
+                .hasSize(36);
     }
 
     @ParameterizedTest

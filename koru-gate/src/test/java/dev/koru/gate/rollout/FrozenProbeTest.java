@@ -48,7 +48,7 @@ class FrozenProbeTest {
         fleet.setBehavior(SimulatedFleet.multiplyTakeovers(30, robot -> robot.cohort.siteId() == 0));
         BooleanSupplier reverted =
                 () -> fleet.listCandidateCohortIds().stream().allMatch(id -> id >= SimulatedFleet.COHORTS_PER_SITE);
-        fleet.awaitReturn(SimulatedFleet.listSiteCohortIds(0));
+        fleet.awaitReturn(SimulatedFleet.listSiteCohortIds(0), Duration.ofMinutes(2), Duration.ofMinutes(2));
 
         fleet.gate.setConditions(new Conditions(0, true, false, false, Set.of(0)));
 

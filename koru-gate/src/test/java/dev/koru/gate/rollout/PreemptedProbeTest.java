@@ -9,10 +9,8 @@ import dev.koru.gate.state.Conditions;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -103,14 +101,13 @@ class PreemptedProbeTest {
         assertThat(small.listCandidateCohortIds()).isEmpty();
     }
 
-    /** Returns the ids of the cohorts of the first probe of the metric. */
+    /** Returns the ids of the cohorts of the first probe. */
     private List<Integer> awaitProbe(String metricName) {
-        Supplier<Optional<GateStep.Notice>> start =
-                () -> fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED).stream()
-                        .filter(notice -> notice.getEvidence().getMetricName().equals(metricName))
-                        .findFirst();
-        fleet.runUntil(() -> start.get().isPresent(), Duration.ofHours(3));
-        return start.get().orElseThrow().getCohortIdsList();
+        fleet.awaitNotice(GateStep.Notice.Kind.KIND_PROBE_STARTED, Duration.ofHours(3));
+        GateStep.Notice notice =
+                fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED).get(0);
+        assertThat(notice.getEvidence().getMetricName()).isEqualTo(metricName);
+        return notice.getCohortIdsList();
     }
 
     private void assertFloodIsCut() {

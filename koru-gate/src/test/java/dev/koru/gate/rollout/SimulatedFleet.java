@@ -246,10 +246,14 @@ final class SimulatedFleet {
 
     /** Runs until a probe, which has taken {@code cohortIds} off the candidate, returns one of them. */
     void awaitReturn(List<Integer> cohortIds) {
-        assertThat(runUntil(() -> cohortIds.stream().noneMatch(gate::isOnCandidate), Duration.ofMinutes(10)))
+        awaitReturn(cohortIds, Duration.ofMinutes(10), Duration.ofHours(1));
+    }
+
+    void awaitReturn(List<Integer> cohortIds, Duration withdrawalTimeout, Duration returnTimeout) {
+        assertThat(runUntil(() -> cohortIds.stream().noneMatch(gate::isOnCandidate), withdrawalTimeout))
                 .as(() -> "a withdrawal; " + describeState())
                 .isTrue();
-        assertThat(runUntil(() -> cohortIds.stream().anyMatch(gate::isOnCandidate), Duration.ofHours(1)))
+        assertThat(runUntil(() -> cohortIds.stream().anyMatch(gate::isOnCandidate), returnTimeout))
                 .as(() -> "a return; " + describeState())
                 .isTrue();
     }

@@ -16,7 +16,7 @@ class StaleProbeTest {
     void drawFirstPeriod() {
         fleet.startWatch(SimulatedFleet.createSpec(1));
         fleet.setBehavior(SimulatedFleet.multiplyTakeovers(30, robot -> robot.cohort.siteId() == 0));
-        fleet.awaitReturn(SimulatedFleet.listSiteCohortIds(0));
+        fleet.awaitReturn(SimulatedFleet.listSiteCohortIds(0), Duration.ofMinutes(2), Duration.ofMinutes(2));
     }
 
     @Test

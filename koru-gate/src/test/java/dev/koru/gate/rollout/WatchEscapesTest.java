@@ -121,8 +121,7 @@ class WatchEscapesTest {
 
         fleet.assertNoRollback();
         assertThat(listProbeStarts("takeover"))
-                .filteredOn(
-                        notice -> notice.getEvidence().getNotesList().contains("The rise is small, but it has lasted."))
+                .filteredOn(notice -> notice.getCohortIdsCount() > 2 * SimulatedFleet.COHORTS_PER_SITE)
                 .hasSize(1);
     }
 

@@ -76,7 +76,7 @@ class WatchEvidenceTest {
                 .merge(fleet.nowMillis, new Totals(robot.working ? 1 : 0, takeoverCount), Totals::add);
         fleet.importHistory(age -> 1);
         fleet.start(createSpec(0.5));
-        fleet.awaitPromotion(Duration.ofHours(3));
+        fleet.awaitPromotion(Duration.ofHours(2));
     }
 
     private void assertChart() {

@@ -137,6 +137,13 @@ public final class CusumDetector implements Detector {
         if (!watched[cohort] || !obstructions.acceptEvent(cohort, metric, kind)) {
             return;
         }
+        // The returns of a probe would raise anomalies of every wider scope, which would each restart its proof.
+        if (!layout.isAvailability(metric)
+                && context.findProbe(cohort)
+                        .filter(probe -> probe.getMetric() == metric)
+                        .isPresent()) {
+            return;
+        }
         if (kind.isCounted()) {
             for (int scope : layout.getScopes(cohort)) {
                 addScopeEvent(scope, metric, kind == IncidentKind.TIMELY);
