@@ -50,4 +50,4 @@ Three nodes and 19 agents shared three cores, and one agent was of `9eedafde`. E
 | 2, with that fix | Rolled back after 2 s | Promoted after 70 s | In a probe from 73 s, which was still open when the cluster was stopped four minutes later |
 | 3, at `13e7d5e5` | Rolled back after 1 s | Promoted after 70 s | Promoted after 136 s, and a probe of 30 s |
 
-The rollback itself switched no other component. But the few incidents of the bad model stay in the stage of `main`, and start its probe. No gate can discount them yet.
+The rollback itself switched no other component. But the few incidents of the bad model stayed in the stage of `main`, and started its probe. Gates now [discount them](components-on-the-robot.md#harm-of-another-component).
