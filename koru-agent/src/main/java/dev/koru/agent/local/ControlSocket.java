@@ -1,5 +1,6 @@
 package dev.koru.agent.local;
 
+import dev.koru.api.ApiException;
 import dev.koru.api.json.Json;
 import dev.koru.protocol.Components;
 import dev.koru.runtime.EventLoop;
@@ -172,7 +173,7 @@ public final class ControlSocket implements Closeable {
             return () -> {
                 try {
                     dispatcher.handleRequest(client, request, burstLineCount);
-                } catch (IllegalArgumentException e) {
+                } catch (IllegalArgumentException | ApiException e) {
                     dispatcher.refuseRequest(client, ControlRequest.isConfirmedReport(line), e);
                 }
             };

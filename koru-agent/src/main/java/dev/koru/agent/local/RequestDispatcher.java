@@ -94,7 +94,7 @@ public final class RequestDispatcher {
         reportClock.removeClient(client);
     }
 
-    /** Throws {@link IllegalArgumentException} to refuse {@code request}. See {@link SocketClient#getBurstLineCount}. */
+    /** Refuses {@code request} with an {@link IllegalArgumentException} or a failed {@link Validation}. See {@link SocketClient#getBurstLineCount}. */
     void handleRequest(SocketClient client, ControlRequest request, int burstLineCount) {
         client.recordRequest(eventLoop.getTimeMillis());
         if (request instanceof ControlRequest.Report report) {
@@ -125,7 +125,7 @@ public final class RequestDispatcher {
     }
 
     /** A refused report that asked for a confirmation becomes a gap, so that the totals show its loss. */
-    void refuseRequest(SocketClient client, boolean confirmedReport, IllegalArgumentException cause) {
+    void refuseRequest(SocketClient client, boolean confirmedReport, RuntimeException cause) {
         client.send(new ControlResponse.Refusal(String.valueOf(cause.getMessage())));
         if (confirmedReport) {
             recordWarning("a report was refused: " + cause.getMessage());

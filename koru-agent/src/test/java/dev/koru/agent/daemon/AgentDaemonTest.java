@@ -97,6 +97,19 @@ class AgentDaemonTest {
         }
     }
 
+    @Test
+    void refusesEachRequestThatNamesAnUnknownComponent() throws IOException {
+        try (SocketChannel channel = connect()) {
+            for (String fields : List.of(
+                    "\"type\":\"hold\",\"reason\":\"drops boxes\"",
+                    "\"type\":\"failed\",\"digest\":\"" + MODEL_A.getDigest() + "\"")) {
+                assertThat(exchangeLines(channel, "{" + fields + ",\"component\":\"unknown\"}"))
+                        .contains("the agent has no component 'unknown'");
+            }
+            assertThat(exchangeLines(channel, ATTACH)).contains("fallback_digest");
+        }
+    }
+
     private String runRevertCommand(String reason) {
         StringWriter errors = new StringWriter();
         String root = directory.getConfigFile().getParent().toString();
