@@ -65,9 +65,11 @@ record SuspendService(NodeContext context, ViewKeeper keeper, OrderRelay relay, 
         }
         RevertOrder.Builder order = RevertOrders.createSuspension(
                         context.clusterId(),
+                        rollout.get().getComponent(),
                         rollout.get().getDigest(),
                         suspension.getRolloutId(),
-                        suspension.getReason())
+                        suspension.getReason(),
+                        view.stamp().getGeneration())
                 .setActor(keyName)
                 .setEmergency(true)
                 .setGeneration(view.stamp().getGeneration());

@@ -19,6 +19,7 @@ import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.MonitoredRollouts;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.RobotMessage;
+import dev.koru.protocol.wire.SuspendRequest;
 import dev.koru.protocol.wire.ViewUpdate;
 import dev.koru.security.OrderSignatures;
 import java.util.List;
@@ -135,6 +136,23 @@ class GatewayComponentTest {
     void refusesASuspensionThatLacksTheComponent() {
         assertThat(fixture.sendOrder(createOrder(Components.MAIN)).getError()).contains("predates components");
         assertThat(fixture.sendOrder(createOrder(GRASPING)).getError()).isEmpty();
+    }
+
+    @Test
+    void signsTheSuspensionOfAComponentForAnEmergencyKey() {
+        GatewayFixture.Robot robot = connectCanary();
+
+        SuspendRequest request = SuspendRequest.newBuilder()
+                .setSuspension(SuspendRequest.Suspension.newBuilder().setRolloutId(ROLLOUT_ID))
+                .build();
+        assertThat(fixture.sendRequest(request).getError()).isEmpty();
+        fixture.runForMillis(100);
+
+        assertThat(robot.getLastUpdate().getRevertOrdersList()).singleElement().satisfies(order -> {
+            assertThat(order.getComponent()).isEqualTo(GRASPING);
+            assertThat(order.getDigest()).isEqualTo(DIGEST);
+            assertThat(order.getEmergency()).isTrue();
+        });
     }
 
     private GatewayFixture.Robot connectCanary() {
