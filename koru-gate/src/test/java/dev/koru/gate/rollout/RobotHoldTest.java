@@ -93,6 +93,34 @@ class RobotHoldTest {
     }
 
     @Test
+    void threeRobotsThatFloodAgainEndTheReturn() {
+        flooded = true;
+        startWatch(createSpec(), robot -> {});
+        holdRobots(robotId -> robotId < ROBOTS_PER_COHORT);
+        setBehavior(robot -> harmUntilHeld(robot, robotId -> robotId < 3, robot.onCandidate));
+
+        assertThat(fleet.awaitRollback(Duration.ofMinutes(11)).getEvidence().getRule())
+                .isEqualTo(Evidence.Rule.RULE_COHORT);
+    }
+
+    @Test
+    void returnDoesNotWaitForRobotsThatHoldAgainWithoutEvents() {
+        flooded = true;
+        startWatch(createSpec(), robot -> {});
+        holdRobots(robotId -> robotId < ROBOTS_PER_COHORT);
+        setBehavior(robot -> {
+            if (robot.onCandidate && robot.robotId < ROBOTS_PER_COHORT) {
+                holdRobots(robotId -> robotId == robot.robotId);
+            }
+        });
+
+        fleet.runFor(Duration.ofMinutes(60));
+
+        assertThat(fleet.steps).filteredOn(step -> step.getReleasedHoldCohortIdsCount() > 0).hasSizeGreaterThan(1);
+        fleet.assertNoRollback();
+    }
+
+    @Test
     void healthyRobotsDoNotReturnTheOnesThatEachReturnHarms() {
         IntPredicate harmed = robotId -> robotId >= ROBOTS_PER_COHORT && robotId < ROBOTS_PER_COHORT + 2;
         startWatch(createSpec(), robot -> {});
