@@ -1,12 +1,12 @@
 package dev.koru.gate.scheduler;
 
-import dev.koru.gate.state.CohortHold;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.detector.incident.FloodCounts;
 import dev.koru.gate.detector.incident.FloodRule;
 import dev.koru.gate.explanation.EvidenceBuilder;
 import dev.koru.gate.proto.ProbeRecordOrBuilder;
 import dev.koru.gate.scheduler.Reversal.Verdict;
+import dev.koru.gate.state.CohortHold;
 import dev.koru.gate.state.Finding;
 import dev.koru.gate.state.RolloutContext;
 import dev.koru.gate.state.WorkLog;
@@ -232,8 +232,13 @@ public final class FloodReversal {
     /** In a small cohort, the distinct filter can drop the first events of too many robots. A guard ends a flood before the rule counts it. */
     private boolean hasFloodingRobots() {
         return Arrays.stream(cohorts)
-                        .map(cohort -> Math.max(FloodRule.countFloodingRobots(context, cohort, probe.getMetric(), true),
-                                context.robotHolds.findHold(cohort).filter(CohortHold::flooded).map(CohortHold::robotCount).orElse(0)))
+                        .map(cohort -> Math.max(
+                                FloodRule.countFloodingRobots(context, cohort, probe.getMetric(), true),
+                                context.robotHolds
+                                        .findHold(cohort)
+                                        .filter(CohortHold::flooded)
+                                        .map(CohortHold::robotCount)
+                                        .orElse(0)))
                         .sum()
                 >= MIN_RETURNED_ROBOT_COUNT;
     }
@@ -241,7 +246,13 @@ public final class FloodReversal {
     /** Returns whether the robots have been idle, or have not switched, so that the return has shown nothing yet. Held ones will not switch. */
     private boolean lacksCandidateWork(long startMillis) {
         return probe.getFloodRate() > 0
-                && 2 * Arrays.stream(cohorts).map(context.robotHolds::countRobots).sum() < Arrays.stream(cohorts).map(context.layout::getRobotCount).sum()
+                && 2
+                                * Arrays.stream(cohorts)
+                                        .map(context.robotHolds::countRobots)
+                                        .sum()
+                        < Arrays.stream(cohorts)
+                                .map(context.layout::getRobotCount)
+                                .sum()
                 && context.getTimeMillis() - switchMillis < Probe.TIMEOUT_MILLIS
                 && 2000 * sumModelSeconds(context, cohorts, true, startMillis) < RETURN_TIMEOUT_MILLIS;
     }

@@ -215,8 +215,7 @@ final class RandomizedReturns {
                     new ArmCounts(period.bet.getEventCount(), period.getExpectedCount()),
                     probe.estimateRatio());
             // Robots that the return has made hold had their events before the counting began. The exact test cannot
-            // use
-            // them, because no guard runs on the old model, but the remaining robots must not refute the harm.
+            // use them, because no guard runs on the old model, but the remaining robots must not refute the harm.
             int heldCount = oldModel.hasFaultyRobots(period.cohort) ? 0 : context.robotHolds.countRobots(period.cohort);
             floodScore -= heldCount == 0
                             && period.getExpectedCount() > 0

@@ -116,7 +116,9 @@ class RobotHoldTest {
 
         fleet.runFor(Duration.ofMinutes(60));
 
-        assertThat(fleet.steps).filteredOn(step -> step.getReleasedHoldCohortIdsCount() > 0).hasSizeGreaterThan(1);
+        assertThat(fleet.steps)
+                .filteredOn(step -> step.getReleasedHoldCohortIdsCount() > 0)
+                .hasSizeGreaterThan(1);
         fleet.assertNoRollback();
     }
 
