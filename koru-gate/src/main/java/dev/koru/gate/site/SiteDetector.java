@@ -63,6 +63,9 @@ public final class SiteDetector {
     private static final double MAX_REPEAT_RATIO = 1.5;
     private static final double FAULTY_ROBOT_RATIO = 3;
 
+    /** A flood shows in its robots' first events, before the flood rule reports it. The probe then uses short returns. */
+    private static final double FLOOD_RATIO = 100;
+
     /** The ratio from which a model is held in a freeze window, as for the gate's probes. */
     private static final double FREEZE_OVERRIDING_RATIO = 8;
 
@@ -174,7 +177,7 @@ public final class SiteDetector {
         boolean clear = wholeSite
                 ? strength >= MIN_STRENGTH || (!hasFaultyRobots && outlastsShock(finding))
                 : strength >= MIN_PART_STRENGTH && count >= MIN_PART_COUNT;
-        return clear ? Optional.of(new Harm(metricName, count / expectedCount, false)) : Optional.empty();
+        return clear ? Optional.of(new Harm(metricName, count / expectedCount, count >= FLOOD_RATIO * expectedCount)) : Optional.empty();
     }
 
     /** Returns whether the metric exceeds MAX_LEVEL in two windows that one shock cannot both reach. */
