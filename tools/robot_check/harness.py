@@ -112,10 +112,13 @@ class RobotFixture(unittest.TestCase):
         command = ("python3", "-B", client / "examples/picker.py", self.directory / "control.sock")
         return self.start_process(self.picker_log, *command, PYTHONPATH=str(client))
 
-    def enroll_site_members(self, directory_names: list[str], config: str) -> list[Path]:
+    def enroll_site_members(self, directory_names: list[str], config: str, task_count: int = 1) -> list[Path]:
         """Enroll other machines at this robot's site, each under the name of its directory."""
         directories = [Path(name) for name in directory_names]
-        rows = "".join(f"{directory.name},{self.robot_id},v1,pick\n" for directory in directories)
+        tasks = ["pick", *(f"task-{index}" for index in range(1, task_count))]
+        rows = "".join(
+            f"{name},{self.robot_id},v1,{tasks[index % len(tasks)]}\n" for index, name in enumerate(directory_names)
+        )
         Path("members.csv").write_text(INVENTORY_HEADER + rows)
         run_koru("fleet import members.csv")
         commands = (f"agent enroll {path.name} --directory {path} --installed-model good" for path in directories)

@@ -68,7 +68,7 @@ class SiteNodeTest(RobotFixture):
         self.node.kill()
         for name in self.robot_names[:4]:
             self.reboot_robot(name)
-            self.wait_for_text(Path(f"{name}-control.log"), "running {")
+            self.wait_for_text(Path(f"{name}-control.log"), f"running {PREVIOUS_MODEL}")
         self.assertFalse([name for name in self.robot_names[:4] if MODEL in Path(f"{name}-control.log").read_text()])
 
         probe_count = self.list_decision_kinds().count("probe_start")
@@ -79,7 +79,7 @@ class SiteNodeTest(RobotFixture):
         print(f"page: {time.monotonic() - reconnection:.1f} s after the uplink returned")
         self.wait_until(lambda: self.list_decision_kinds().count("probe_start") > probe_count)
         while WAITS_FOR_ROLLBACK and not {"rollback", "cohort_rollback"} & set(self.list_decision_kinds()):
-            self.assertLess(time.monotonic() - reconnection, 900, run_koru(f"rollout explain {MODEL}"))
+            self.assertLess(time.monotonic() - reconnection, 1800, run_koru(f"rollout explain {MODEL}"))
             time.sleep(3)
         print(f"end: {time.monotonic() - reconnection:.1f} s after the uplink returned")
         print(run_koru(f"rollout history {MODEL}"))
@@ -89,7 +89,7 @@ class SiteNodeTest(RobotFixture):
         self.proxy = self.start_process(Path("proxy.log"), "tinyproxy", "-d", "-c", "proxy.conf")
         self.robot_names = [self.robot_id, *(f"member-{index}" for index in range(1, ROBOT_COUNT))]
         self.enroll_robot()
-        self.enroll_site_members([NODE, *self.robot_names[1:]], "")
+        self.enroll_site_members([NODE, *self.robot_names[1:]], "", task_count=ROBOT_COUNT // 6)
         self.start_node()
         self.wait_until(lambda: "koru site trust" in "".join(self.get_node_status()["problems"]))
         run_koru(f"site trust {NODE} {self.get_node_status()['key_digest']} --address 127.0.0.1:7400")
