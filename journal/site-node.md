@@ -33,3 +33,19 @@ history, in outages of four hours. Each cell has 90 to 285 outages, and rows dif
 - Higher odds left a floor of about 6%. A frequent metric shows a change of shift before the level, with its memory of 30 minutes, has followed.
 - The next floor came from windows of hours, in which a baseline's error of 20% is significant, and from obstructions in rare metrics.
 - A fixed lower bound of 0.7 for the level held 6 of 10 outages in which only takeovers doubled and another metric was below its baseline. The level now falls only if all frequent metrics show it.
+
+## Results
+
+The table above predates the gate's final thresholds. These runs of `koru gate evaluate scenarios/gate/outage/FILE --set fleet.robots=2000` have them, and new seeds.
+
+| Scenario | Trials, seed | Result |
+|---|---|---|
+| `good-life.yaml`, 3 days | 18, 9101 | 3 holds in 201 outages (1.5%). No rollback, but the holds started no probe in this run |
+| `drawn-harm.yaml` | 40, 9201 | 36 sites were held, and one model escaped. Median excess: 32 incidents until the hold, and 73 with the probe after the reconnection |
+| `site-x10.yaml` | 4, 9301 | Held after 56, 70, 84 and 164 s, at sites of 124 to 163 robots |
+
+A CUSUM that knows the site, metric and factor, and alarms in 5% of the outages, has a median excess of 15 to 18 if it must tolerate a doubling, and 7 to 8 if not.
+That was simulated on Poisson events with 100 to 500 expected in an outage. So the hold costs two to five times as much as that detector, and the probe more than doubles it.
+
+With 24 real agents behind a stopped proxy (`tools/robot_check/test_site_node.py`), a command moved all within 0.2 s. A flood took 6 to 9 s in three runs, including a restart of
+the node, and the page came 3 s after the reconnection. With all robots in one cohort, the probe had no verdict after 5 minutes: it returns a cohort in few of its periods.

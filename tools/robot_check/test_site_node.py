@@ -23,6 +23,7 @@ from harness import (
 )
 
 ROBOT_COUNT = int(os.environ.get("KORU_SITE_ROBOT_COUNT", "6"))
+TASK_COUNT = max(1, ROBOT_COUNT // 6)
 WAITS_FOR_ROLLBACK = "KORU_SITE_ROBOT_COUNT" in os.environ
 PROXY = {"https_proxy": "http://127.0.0.1:3128", "no_proxy": ""}
 NODE = "site-node"
@@ -89,7 +90,9 @@ class SiteNodeTest(RobotFixture):
         self.proxy = self.start_process(Path("proxy.log"), "tinyproxy", "-d", "-c", "proxy.conf")
         self.robot_names = [self.robot_id, *(f"member-{index}" for index in range(1, ROBOT_COUNT))]
         self.enroll_robot()
-        self.enroll_site_members([NODE, *self.robot_names[1:]], "", task_count=ROBOT_COUNT // 6)
+        self.enroll_site_members([NODE, *self.robot_names[1:]], "", task_count=TASK_COUNT)
+        if TASK_COUNT > 1:
+            run_koru("model baseline good")
         self.start_node()
         self.wait_until(lambda: "koru site trust" in "".join(self.get_node_status()["problems"]))
         run_koru(f"site trust {NODE} {self.get_node_status()['key_digest']} --address 127.0.0.1:7400")

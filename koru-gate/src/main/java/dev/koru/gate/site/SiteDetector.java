@@ -177,7 +177,9 @@ public final class SiteDetector {
         boolean clear = wholeSite
                 ? strength >= MIN_STRENGTH || (!hasFaultyRobots && outlastsShock(finding))
                 : strength >= MIN_PART_STRENGTH && count >= MIN_PART_COUNT;
-        return clear ? Optional.of(new Harm(metricName, count / expectedCount, count >= FLOOD_RATIO * expectedCount)) : Optional.empty();
+        return clear
+                ? Optional.of(new Harm(metricName, count / expectedCount, count >= FLOOD_RATIO * expectedCount))
+                : Optional.empty();
     }
 
     /** Returns whether the metric exceeds MAX_LEVEL in two windows that one shock cannot both reach. */
