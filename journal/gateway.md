@@ -92,3 +92,32 @@ connection that is visited once a second.
 Two changes followed: a message is flushed at once instead of in a later task, and one timer per 50 ms replaces the timer per frame that resets `TCP_QUICKACK`, which had 3% of the
 samples. Together they gave 33.0 µs against 34.1, and the same fan-out. That is one run each on a loaded machine, so it is within the noise. Reaching 15 µs needs fewer objects per
 connection than Netty's pipeline and `SslHandler` have, or fewer frames.
+
+## Side by side at 100,000 robots
+
+At 1,000,000 robots the servers used about 74 cores in the storm: 37 in connection threads, 9 in the gateways' forwarding threads, 16 on ingest nodes, and 3.4 for the TLS handshakes
+of the sampler that measured them. The target of 4.3 µs per report allows 43. A connection thread needs about 65 µs per frame there: 22% is the `send` system call, 8% its wake-ups, and 7% the scan of the sessions.
+
+Ten gateways of one cluster, with 7,700 robots each, ran with different options (seed 9331). The figures are millicores in the storm.
+
+| Change by itself | Connection threads | Compiler, CPU seconds of the run | Kept |
+|---|---|---|---|
+| None | 248; 243 | 17 | |
+| Sleep 40 ms instead of 15 | 213; 220 | 17 | No. An incident would wait up to 25 ms longer |
+| Two threads instead of four | 189 | 17 | No. Each thread would have twice the orders to send |
+| Java 25 with compact object headers | 258; 263 | 13 | No |
+| Also generational ZGC | 260 | 12 | No, see below |
+| The default inlining limits | 230 | 32 | No |
+| Netty's pooled allocator, without bounds checks | 245 | 17 | No |
+
+All ten scan an array of sessions, and ask for the gateway's health once per scan. That was not measured by itself. An ahead-of-time cache was not tried.
+
+**Forwarding.** A gateway of 16 partitions woke up for each batch. From 8 partitions on, all links now flush together. In two gateways side by side, an interval of 200 ms cut that thread from
+38 to 16 millicores, with a freshness p99 of 252 ms. The interval is therefore at most 160 ms, which was not measured. These changes cannot reach 4.3 µs: that needs fewer frames or fewer acknowledgements.
+
+**Pauses.** Of 4,477 pauses on the ingest nodes at 1,000,000 robots, 16 took over 300 ms. In 14 of them the heap grew, under `-XX:+AlwaysPreTouch` with `-Xms` below `-Xmx`.
+Pauses without growth had a median of 51 ms. So the sizing table now has fixed heaps, which have not run at that size. ZGC has pauses below 1 ms, but at the default heap the three nodes with all roles had
+314 to 755 allocation stalls, and the freshness p99 was 5.2 s (seed 9342). G1 remains the default on every JDK.
+
+**Downloads.** Each costs a gateway about 1.5 ms, over half of it in the handshake, and all robots of a stage began within 2 s. A thread now sends 80 such directives a second, which needs no change
+of the agents. 100,000 robots on 13 gateways then need about 22 s, and [the storm after that](late-blocks.md#later-runs) starts without a queue. A directive that changes anything else is not paced.

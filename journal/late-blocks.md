@@ -67,3 +67,27 @@ The same runs with seeds 9211 to 9213, and `PartitionStateMachine.apply` spinnin
 
 The kinds of those violations were not recorded. A further run to read them reached its timeout of 215 s, on a host that delayed it. That commit had a bug, since fixed in `1e2e53ea`, which flagged a few timely
 reports as late. Whether it explains them is not known, so repeat this run.
+
+## Later runs
+
+The same scenario and machine. *Host wait* is the time for which the machine's cores waited for its host, in seconds per run. A run has about 4,000 CPU seconds.
+
+| Code | Seed | Host wait | Reports/s | Freshness p99, ms | Partition threads, µs per report | Robots' lag, s | Violations |
+|---|---|---|---|---|---|---|---|
+| `f0891209`, under a profiler | 9311 | 50 | 959,000 | 719 | 1.50 | 1.2 | 0 |
+| The same without it, slowed twofold | 9312 | 4 | 986,000 | 2,559 | 2.65 | 1.1 | 0 |
+| The same, not slowed, on Java 25 | 9313 | 1 | 966,000 | 995 | 1.35 | 0.9 | 0 |
+| Paced downloads, timelines without streams, and the [array of sessions](gateway.md#side-by-side-at-100000-robots); servers under a profiler | 9331 | 7 | 959,000 | 559 | 1.43 | 1.5 | 0 |
+| The same, with only the robots under it | 9332 | 1 | 959,000 | **313** | 1.14 | 0.7 | 0 |
+| The same with components, under a profiler | 9341 | 275 | 962,000 | 1,775 | 1.77 | 2.4 | 0 |
+| Shortly after `5d66ae1e` | 9701 to 9703 | 1,229; 561; 501 | 950,000; 943,000; 955,000 | **2,655; 4,127; 2,783** | **1.97; 1.76; 1.77** | 5.1; 5.6; 5.0 | **4; 614; 26** |
+| `9eedafde`, alternately with those | The same | 905; 448; 365 | None ended within 235 s. One collapsed, with 3,000,000 dials | 1,400 to 7,200 per 5 s in the other two | | | Not checked |
+| With a trial fix of the bug below, slowed twofold | 9801 | 8 | 977,000 | 2,639 | 2.71 | 1.5 | 0 |
+
+The three changes were not measured apart, except that pacing cut the p99 of the storm's first 5 s from 1,231 and 1,367 ms to 269 and 259. The violations led to
+[an open bug](bugs/delayed-acknowledgement-ages-reports.md). The last runs do not separate the host's delay from the cost of later features: the robots' threads used 12.4 to 13 cores in them,
+against 8.0 in seed 9332 and 8.5 for `9eedafde` in between. They used 10.2 on a quiet host in seed 9801. So the agent has probably become more expensive, and needs a profile.
+
+**What stands in the way.** Between the waves, the p99 of each 5 s is about 145 ms. The rollback adds 15 CPU seconds in the servers and 21 in the simulated robots, of which 6 are their compilers.
+The storm leaves 18 cores, so the machine is saturated for over a second, which is 2% of the storm. In the partition threads, statuses took 22% of a whole run before these changes.
+Most of the rest of a status is the parsing and writing of the timeline's message.

@@ -45,3 +45,30 @@ The round trip includes the downlink, so a download that fills that queue also h
 
 The replay's 110 s include the 12 s outage, so at most 89% can be used. Its first 20 s after the outage carry handshakes and repeated summaries, with heavy loss.
 In seed 3114 the gate had withdrawn the candidate for a probe 47 s before the onset, and proved the harm with short returns, so that time says nothing about the link.
+
+## After an outage
+
+The changes of this section are **not in the product**: three seeds of the whole-cluster simulation failed with them, for a cause that is not known yet.
+
+The link is up for 98 of the replay's 110 s, and TCP's acknowledgements and the pings take 6% of it. One handshake per robot takes another 2.3 s. So the limit is 82% of the 110 s, or 92% of the time that the link exists.
+
+When the link returned, every robot repeated 12 summaries at once: about 3 s of the link, into a queue of 0.4 s. Retransmissions backed off past the 6 s silence timeout, so the robots dialled again.
+The losses also drove every rate to its minimum, and the link then idled for 10 s. Each row adds to the previous one, on five shared cores, and no run had a violation.
+
+| Change | Seeds | Stored once, of 110 s; of the 98 s | Dials | Freshness p99, s | 99% deliver again after, s |
+|---|---|---|---|---|---|
+| None | 9321 | 67%; 75% | 3,583 | 12.5 | 23.7 |
+| The simulator discards a closed connection's unsent data, as `SO_LINGER 0` does. This is no gain of the product | 9325 | 70%; 78% | 2,778 | 10.2 | 19.5 |
+| A ping first, then a random wait of up to 6 s that follows the queueing delay | 9324 | 72%; 81% | 1,822 | 4.4 | 12.3 |
+| For 20 s, a queue reduces the budget and not the rate | 9601, 9606 | 77%; 86% | 1,743; 1,798 | 3.2; 4.0 | 14.8; 16.6 |
+
+A longest wait of 3 or 10 s, and ending those 20 s at the first short delay, all gave 77% too (seeds 9602 to 9605 and 9607).
+The price is one round trip for a robot that returns alone, and up to 6 s for one that returns behind a queue. A gateway that has just started is slow too, so its answer causes no wait.
+
+In seeds 9325 and 9607, a probe's returns gave the model back to about 300 robots, and the rollback came after 278 and 273 s. In 9607 the probe had withdrawn it 3.3 s after the evidence.
+
+Two runs on overloaded cores measured the site's load before the storm had begun, and so limited the link to 1.1 Mbit/s. That is less than the summaries alone. With and without the wait,
+the robots then dialled 85 times a second until the limit ended, and 1 to 2% of the link was stored. Dials have no backoff that follows the uplink.
+
+All three changes stored 76 and 75% of the 110 s, or 86 and 85% of the 98 s (seeds 9611 and 9612, on an overloaded host), with an `onset_to_revert` of **174** and 5.7 s. The first had the model withdrawn
+1.7 s after the evidence, and given back to 95 robots.
