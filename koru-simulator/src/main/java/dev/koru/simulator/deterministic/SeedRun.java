@@ -219,7 +219,9 @@ public final class SeedRun {
     /** From now on, the models of the third component require those of the second. */
     private void promoteDependentModel() {
         requirements = Optional.of(new VirtualRequirements(client, operators.get(1), operators.get(2)));
-        operators.stream().skip(1).forEach(each -> retryCommand("promote a model", each::promoteModel));
+        // A rollout omits a cohort of which only an old agent has connected yet, so a retry repeats the required
+        // component's too.
+        retryCommand("promote the models", () -> operators.stream().skip(1).forEach(VirtualOperator::promoteModel));
         simulation.runFor(Duration.ofSeconds(10));
     }
 
