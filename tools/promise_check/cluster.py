@@ -50,9 +50,12 @@ class Cluster:
         self.launcher = launcher
         self.java_options = os.environ.get("KORU_JAVA_OPTIONS", "")
         self.directory = directory
-        write_nodes_file(directory / "nodes.yaml", node_count)
+        self.write_nodes(directory / "nodes.yaml", node_count)
         self.run_koru("cluster init nodes.yaml")
         self.client = Client(directory / ".koru")
+
+    def write_nodes(self, nodes_file: Path, node_count: int) -> None:
+        write_nodes_file(nodes_file, node_count)
 
     def run_koru(self, arguments: str) -> str:
         connection_variables = ("KORU_CLUSTER", "KORU_ENDPOINTS", "KORU_TOKEN", "KORU_CA")
@@ -109,7 +112,8 @@ class Cluster:
         require_condition(f"start of {name}", lambda: self.is_listening(name))
 
     def is_listening(self, name: str) -> bool:
-        node = json.loads((self.directory / "nodes.yaml").read_text())["nodes"][NODE_NAMES.index(name)]
+        nodes = json.loads((self.directory / "nodes.yaml").read_text())["nodes"]
+        node = next(node for node in nodes if node["name"] == name)
         with socket.socket() as connection:
             return connection.connect_ex((node["host"], node["base_port"])) == 0
 

@@ -40,6 +40,8 @@ def remove_values(violation: str) -> str:
 
 
 class PromiseCheck(Cluster):
+    robot_type = Robot
+
     def __init__(self, directory: Path, launcher: Path, node_count: int = len(NODE_NAMES)):
         super().__init__(directory, launcher, node_count)
         self.robots: list[Robot] = []
@@ -58,7 +60,7 @@ class PromiseCheck(Cluster):
         self.register_model("good", "--known-good")
         for name in fleet:
             self.run_koru(f"agent enroll {name} --installed-model good --directory {name}")
-            self.robots.append(Robot(self.launcher, self.directory / name, create_events))
+            self.robots.append(self.robot_type(self.launcher, self.directory / name, create_events))
 
     def import_fleet(self, fleet: Fleet, options: str = "") -> None:
         rows = "".join(f"{name},{site},a,{task}\n" for name, (site, task) in fleet.items())
@@ -70,8 +72,14 @@ class PromiseCheck(Cluster):
         self.run_koru(f"model register {name} --name {name} {options}")
 
     def start_rollout(self, name: str, active_count: int, **spec_fields) -> str:
-        """By default the rollout has one stage, and its gate decides nothing."""
         self.register_model(name)
+        self.create_rollout(name, **spec_fields)
+        digest = compute_digest(name)
+        require_condition("activation", lambda: self.count_robots(digest) >= active_count)
+        return digest
+
+    def create_rollout(self, name: str, **spec_fields) -> None:
+        """By default the rollout has one stage, and its gate decides nothing."""
         spec = {"name": name, "model": name, "stages": [{"percent": 100}], "shadow": True, "allow_unwatched": True}
         spec.update(spec_fields)
         require_condition(
@@ -79,9 +87,6 @@ class PromiseCheck(Cluster):
             lambda: self.client.send_request("/rollouts", spec).outcome == "ok"
             or self.client.send_request(f"/rollouts/{name}").outcome == "ok",
         )
-        digest = compute_digest(name)
-        require_condition("activation", lambda: self.count_robots(digest) >= active_count)
-        return digest
 
     def await_fleet(self, name: str = "first") -> None:
         """Return once every robot is connected, which a rollout and its rollback prove."""
@@ -190,9 +195,10 @@ def run_check(
     script: Callable[[PromiseCheck], None],
     fleet: Fleet = SMALL_FLEET,
     create_events: EventSource = create_periodic_events,
+    check_type: type[PromiseCheck] = PromiseCheck,
 ) -> int:
     """Start a fleet with `launcher`, run `script` under a stream of writes, and return the exit code."""
-    check = PromiseCheck(Path(tempfile.mkdtemp(prefix="koru-promises-")), launcher)
+    check = check_type(Path(tempfile.mkdtemp(prefix="koru-promises-")), launcher)
     print(f"Running in {check.directory}")
     try:
         check.start_fleet(fleet, create_events)
