@@ -13,7 +13,10 @@ from client import Client
 from robot import EVENT_FIELDS
 
 
-def find_export_violations(client: Client, export_file: Path, site: str | None = None) -> list[str]:
+def find_export_violations(
+    client: Client, export_file: Path, site: str | None = None, infer_gaps: bool = True
+) -> list[str]:
+    """Pass `infer_gaps=False` if a session can end with a gap, which its sequence numbers do not show."""
     exported: dict[str, collections.Counter] = collections.defaultdict(collections.Counter)
     sequences = collections.defaultdict(list)
     with export_file.open(newline="") as file:
@@ -28,12 +31,12 @@ def find_export_violations(client: Client, export_file: Path, site: str | None =
         if len(set(numbers)) != len(numbers) or min(numbers) < 1
     ]
     for (name, _), numbers in sequences.items():
-        exported[name]["gaps"] += max(numbers) - len(numbers)
+        exported[name]["gaps"] += max(numbers) - len(numbers) if infer_gaps else 0
     call = client.send_request("/reports/totals?per_robot=true" + (f"&site={site}" if site else ""), timeout_seconds=60)
     totals = {
         robot["robot_id"]: collections.Counter(
             reports=robot["report_count"],
-            gaps=robot["gap_report_count"],
+            gaps=robot["gap_report_count"] if infer_gaps else 0,
             late=robot["late_report_count"],
             **robot["events"],
         )

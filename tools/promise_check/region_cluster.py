@@ -135,7 +135,8 @@ class RegionCheck(PromiseCheck):
         for component in COMPONENTS:
             export_file = self.directory / f"{component}.csv"
             self.run_koru(f"report export {export_file.name} --component {component}")
-            self.violations += find_export_violations(self.client, export_file)
+            # `check_export` compares the gaps with the robots' records instead.
+            self.violations += find_export_violations(self.client, export_file, infer_gaps=False)
             rows = list(csv.DictReader(export_file.read_text().splitlines()))
             for robot in self.robots:
                 self.violations += component_checks.check_export(robot.record, component, rows, gap_counts[robot.name])

@@ -43,7 +43,8 @@ class SiteNodeTest(RobotFixture):
 
         self.proxy.send_signal(signal.SIGSTOP)
         self.assertIn(
-            f"keeps {ROBOT_COUNT} robots off {PREVIOUS_MODEL}", run_koru(f"site revert --directory {NODE} --reason noise")
+            f"keeps {ROBOT_COUNT} robots off {PREVIOUS_MODEL}",
+            run_koru(f"site revert --directory {NODE} --reason noise"),
         )
         self.wait_for_models(GOOD_MODEL, "command")
         self.wait_until(lambda: self.get_node_status()["uplink_down"])
