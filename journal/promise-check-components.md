@@ -54,6 +54,10 @@ These were compared by reading, with their versions before the named change.
 | `HookSwitchTest` | **Four expected failures now require an ambiguous report instead of the right model**, as the design does. They assert the flag, not a stored report |
 | `ModelTimelineTest` | Stricter for current agents. **Nothing shows the two former failures for agents of `9eedafde`**, which remain |
 | `watch.test.js`, `dashboard-actions.test.js` | The same tolerances and values, but they wait longer: 300 s instead of 30 s for 20 events, and a retry of the counts |
+| `CountingTest` (`065376e3`) | **Weaker**: it forbade every probe after a replay. It now requires five pages for late harm, and checks no probe's rule or scope |
+| `SiteOutageRun` (`cc2c85dc`) | **Weaker**: each robot must have run the model once, not all at the same time, so a site that never returns for good passes |
+| `test_site_node.py` (`065376e3`) | **Weaker**: the release is checked only with `probes: false` |
+| `CriticalEventsTest` (`065376e3`) | The same assertion, but the test now sets late counting on the restored counter itself |
 | `GateCountRun`, `ArrivingRobotTest` | Stricter |
 | `IngestNodeTest` | As strict. `FailingDiskTest` has the case of one disk |
 
