@@ -47,7 +47,9 @@ last row. The model's good releases never crash, so the `crash` guard is not mea
 | Seed | Onset to the last hold | Reconnection to both pages | To the rollback | To the clear of the good model |
 |---|---|---|---|---|
 | 4902, before the second fix | 14.6 s | 1.2 s | none | 22 minutes |
-| 4903 | 16.8 s | 2.2 s | not recorded | not recorded |
+| 4903 | 16.8 s | 2.2 s | 493 s | stopped after 10 minutes |
+
+Seed 4903 probed the harmed site as one scope of 6 robots, so only `RobotHoldTest` covers the fix for 3. No run has reached the end of the script.
 
 ## Model
 

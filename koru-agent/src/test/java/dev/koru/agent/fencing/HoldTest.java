@@ -173,6 +173,28 @@ class HoldTest extends SingleRobotFixture {
         assertThat(robot.agent.listHolds()).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recallsOfBothFallbacksReturnToTheHeldModelWithoutAGrant(boolean byOrder) {
+        promoteCandidate();
+        publishAndWait(createPromotedState(MODEL_A).addFallbacks(MODEL_C));
+        robot.agent.placeHold(REQUEST);
+        robot.waitForModel(MODEL_A, 1);
+        if (byOrder) {
+            sendRecall(MODEL_A);
+        }
+        publishAndWait(createStableState(MODEL_B, MODEL_A).toBuilder().addFallbacks(MODEL_C));
+        assertRunning(MODEL_C);
+        cluster.granting = false;
+
+        if (byOrder) {
+            sendRecall(MODEL_C);
+        }
+        publishAndWait(createStableState(MODEL_B, MODEL_A, MODEL_C).toBuilder());
+
+        assertRunning(MODEL_B);
+    }
+
     @Test
     void holdOfACandidateDoesNotKeepTheRobotOutOfService() {
         activateCandidate();
