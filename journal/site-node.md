@@ -47,5 +47,5 @@ The table above predates the gate's final thresholds. These runs of `koru gate e
 A CUSUM that knows the site, metric and factor, and alarms in 5% of the outages, has a median excess of 15 to 18 if it must tolerate a doubling, and 7 to 8 if not.
 That was simulated on Poisson events with 100 to 500 expected in an outage. So the hold costs two to five times as much as that detector, and the probe more than doubles it.
 
-With 24 real agents behind a stopped proxy (`tools/robot_check/test_site_node.py`), a command moved all within 0.2 s. A flood took 6 to 9 s in three runs, including a restart of
-the node, and the page came 3 s after the reconnection. With all robots in one cohort, the probe had no verdict after 5 minutes: it returns a cohort in few of its periods.
+With 24 real agents behind a stopped proxy (`tools/robot_check/test_site_node.py`), a command moved all within 0.2 s. A flood took 6 to 18 s in four runs, including a restart of
+the node. The page came 3 s after the reconnection, and the probe 5 s later. No run has lasted until the verdict: a flood's first return follows 330 to 500 s of quiet.
