@@ -20,10 +20,19 @@ read_run_id() {
   return 1
 }
 
+# Kills process $1 after its ancestors in "parents". A death can orphan a process group, which the kernel then continues,
+# so a script that ignores SIGHUP would otherwise run its next command.
+kill_after_ancestors() {
+  local parent_id=${parents[$1]}
+  [[ -z $parent_id || -z ${members[$parent_id]} ]] || kill_after_ancestors "$parent_id"
+  kill -KILL "$1"
+}
+
 # Extends "members" by their descendants, the process groups that they lead and the processes since "start_time" that
 # share one of their "run_ids", and kills them all. They are stopped first, so that none forks or is reparented unseen.
 kill_members() {
   local directory process_id run_id found_member=1
+  local -A parents=()
   while ((found_member)); do
     found_member=0
     for directory in /proc/[0-9]*; do
@@ -33,12 +42,15 @@ kill_members() {
       if [[ -n ${members[${fields[1]}]}${members[${fields[2]}]} ]] ||
         { ((fields[19] >= start_time)) && read_run_id "$process_id" && [[ -n ${run_ids[$run_id]} ]]; }; then
         members[$process_id]=1
+        parents[$process_id]=${fields[1]}
         kill -STOP "$process_id" && found_member=1
         read_run_id "$process_id" && run_ids[$run_id]=1
       fi
     done
   done
-  kill -KILL "${!members[@]}"
+  for process_id in "${!members[@]}"; do
+    kill_after_ancestors "$process_id"
+  done
 }
 
 # As in ProcessTrees: kills process $1 and everything that it has started, unless $1 has exited.

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -89,6 +90,25 @@ class HookRunnerTest {
         startHookWithProgram(script, directory, Duration.ofMinutes(1)).cancel();
 
         assertThat(hasProgramExitedWithin(directory, KILL_TIMEOUT)).isTrue();
+    }
+
+    @Test
+    @Timeout(60)
+    void timeoutLetsNoScriptContinueAfterItsKilledCommand(@TempDir Path directory) {
+        String script = "for index in {1..50}; do nohup sh -c 'sleep 90; echo > switched' & done; wait";
+        HookRunner runner = createRunner(directory);
+
+        Stream.generate(() -> runner.startHook(
+                        List.of("bash", "-c", script),
+                        Map.of(),
+                        Duration.ofSeconds(2),
+                        FailurePolicy.KILL_PROGRAMS,
+                        exitCode -> {}))
+                .limit(6)
+                .toList()
+                .forEach(HookRunnerTest::waitForExit);
+
+        assertThat(directory.resolve("switched")).doesNotExist();
     }
 
     @Test
