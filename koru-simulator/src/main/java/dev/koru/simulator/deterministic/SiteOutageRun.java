@@ -198,12 +198,12 @@ final class SiteOutageRun {
                 client.mutate((api, context) ->
                         api.holds().releaseHolds(context, new ReleaseRequest(null, SITE, null, "simulated")));
             }
-            // The hold has started a probe, which returns the cohorts in turns.
-            List<VirtualRobot> remaining = new ArrayList<>(siteRobots);
-            require("return to the good model", Duration.ofMinutes(30), () -> {
-                remaining.removeIf(this::runsModel);
-                return remaining.isEmpty();
-            });
+            // A release does not end the probe that the hold has started, which can take hours at a quiet site.
+            require(
+                    "return to the good model, or enter a probe",
+                    PAGE_TIMEOUT,
+                    () -> siteRobots.stream().allMatch(this::runsModel)
+                            || hasDecision(decision -> decision.kind() == DecisionKind.PROBE_START));
         }
         require(
                 "end its node's hold",
