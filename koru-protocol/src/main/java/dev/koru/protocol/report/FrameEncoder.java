@@ -14,14 +14,16 @@ public final class FrameEncoder {
     private ByteString sentNames = ByteString.EMPTY;
     private ByteString sentSiteName = ByteString.EMPTY;
     private int sentCohortNumber;
-    private long sessionStartMillis;
+    private final SessionClock sessionClock = new SessionClock();
+    private final long sessionStartMillis;
 
     public FrameEncoder(long nowMillis) {
         sessionStartMillis = nowMillis;
     }
 
+    /** The gateway adds the error of the session clock to every age, so one delayed acknowledgement must not set it back. */
     public void onAcknowledgement(Acknowledgement acknowledgement, long nowMillis) {
-        sessionStartMillis = nowMillis - acknowledgement.getSessionMillis();
+        sessionClock.recordReading(acknowledgement.getSessionMillis(), nowMillis);
     }
 
     /** Returns {@code frame}, which must be the next one that is sent on the connection. */
@@ -50,7 +52,7 @@ public final class FrameEncoder {
             }
             frame.setBlocks(index, recordNames(block.getMetricNames()) ? block : block.clearMetricNames());
         }
-        return frame.setSessionMillis(nowMillis - sessionStartMillis);
+        return frame.setSessionMillis(sessionClock.findMillis(nowMillis).orElse(nowMillis - sessionStartMillis));
     }
 
     /** Returns true if {@code cohortNumber} must be sent. */

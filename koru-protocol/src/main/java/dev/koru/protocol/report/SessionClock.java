@@ -1,9 +1,9 @@
-package dev.koru.agent.link;
+package dev.koru.protocol.report;
 
 import java.util.OptionalLong;
 
 /** A lower bound of the gateway's clock for one connection, from the least delayed of its readings. */
-final class SessionClock {
+public final class SessionClock {
     /** The clocks of a robot and a gateway differ by at most one millisecond in this many. */
     private static final int DRIFT_PERIOD_MILLIS = 1000;
 
@@ -11,12 +11,12 @@ final class SessionClock {
     private long readingMillis;
     private long readingTimeMillis;
 
-    OptionalLong findMillis(long nowMillis) {
+    public OptionalLong findMillis(long nowMillis) {
         return started ? OptionalLong.of(extrapolateReading(nowMillis)) : OptionalLong.empty();
     }
 
     /** Records that the gateway's clock is at least {@code sessionMillis}. */
-    void recordReading(long sessionMillis, long nowMillis) {
+    public void recordReading(long sessionMillis, long nowMillis) {
         if (!started || sessionMillis > extrapolateReading(nowMillis)) {
             started = true;
             readingMillis = sessionMillis;
@@ -25,7 +25,7 @@ final class SessionClock {
     }
 
     /** Follows a Hello that carries the result of {@link #findMillis}. */
-    void restartClock(long nowMillis) {
+    public void restartClock(long nowMillis) {
         readingMillis = 0;
         readingTimeMillis = nowMillis;
     }
