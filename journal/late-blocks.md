@@ -82,10 +82,10 @@ The same scenario and machine. *Host wait* is the time for which the machine's c
 | The same with components, under a profiler | 9341 | 275 | 962,000 | 1,775 | 1.77 | 2.4 | 0 |
 | Shortly after `5d66ae1e` | 9701 to 9703 | 1,229; 561; 501 | 950,000; 943,000; 955,000 | **2,655; 4,127; 2,783** | **1.97; 1.76; 1.77** | 5.1; 5.6; 5.0 | **4; 614; 26** |
 | `9eedafde`, alternately with those | The same | 905; 448; 365 | None ended within 235 s. One collapsed, with 3,000,000 dials | 1,400 to 7,200 per 5 s in the other two | | | Not checked |
-| With a trial fix of the bug below, slowed twofold | 9801 | 8 | 977,000 | 2,639 | 2.71 | 1.5 | 0 |
+| With the fix below, slowed twofold | 9801 | 8 | 977,000 | 2,639 | 2.71 | 1.5 | 0 |
 
 The three changes were not measured apart, except that pacing cut the p99 of the storm's first 5 s from 1,231 and 1,367 ms to 269 and 259. The violations led to
-[an open bug](bugs/delayed-acknowledgement-ages-reports.md). The last runs do not separate the host's delay from the cost of later features: the robots' threads used 12.4 to 13 cores in them,
+[a fix](bugs/delayed-acknowledgement-ages-reports.md). The last runs do not separate the host's delay from the cost of later features: the robots' threads used 12.4 to 13 cores in them,
 against 8.0 in seed 9332 and 8.5 for `9eedafde` in between. They used 10.2 on a quiet host in seed 9801. So the agent has probably become more expensive, and needs a profile.
 
 **What stands in the way.** Between the waves, the p99 of each 5 s is about 145 ms. The rollback adds 15 CPU seconds in the servers and 21 in the simulated robots, of which 6 are their compilers.
