@@ -2,8 +2,8 @@ package dev.koru.agent.link;
 
 import dev.koru.protocol.Services;
 import dev.koru.protocol.Stamps;
-import dev.koru.protocol.report.SessionClock;
 import dev.koru.protocol.report.RobotLimits;
+import dev.koru.protocol.report.SessionClock;
 import dev.koru.protocol.wire.DegradationReason;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.GatewayMessage;

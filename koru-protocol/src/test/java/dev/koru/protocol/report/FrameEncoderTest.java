@@ -19,10 +19,15 @@ class FrameEncoderTest {
         encoder.onAcknowledgement(createAcknowledgement(3000), 3000 + secondDelayMillis);
 
         ReportFrame frame = encoder.finishFrame(
-                        ReportFrame.newBuilder().addBlocks(ReportBlock.newBuilder().setAgeMillis(6000)), 8000)
+                        ReportFrame.newBuilder()
+                                .addBlocks(ReportBlock.newBuilder().setAgeMillis(6000)),
+                        8000)
                 .build();
 
-        assertThat(new FrameDecoder(0).decodeFrame(frame, 8000 + transitMillis).getBlocks(0).getAgeMillis())
+        assertThat(new FrameDecoder(0)
+                        .decodeFrame(frame, 8000 + transitMillis)
+                        .getBlocks(0)
+                        .getAgeMillis())
                 .isBetween(6000 + transitMillis, 6010 + transitMillis);
     }
 
