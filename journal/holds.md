@@ -49,7 +49,8 @@ last row. The model's good releases never crash, so the `crash` guard is not mea
 | 4902, before the second fix | 14.6 s | 1.2 s | none | 22 minutes |
 | 4903 | 16.8 s | 2.2 s | 493 s | stopped after 10 minutes |
 
-Seed 4903 probed the harmed site as one scope of 6 robots, so only `RobotHoldTest` covers the fix for 3. No run has reached the end of the script.
+Seed 4903 probed the harmed site as one scope of 6 robots. `RobotHoldTest` reproduces the wait, but not the unrecognized flood of 3 robots, so that half of the fix is unconfirmed.
+No run has reached the end of the script.
 
 ## Model
 
