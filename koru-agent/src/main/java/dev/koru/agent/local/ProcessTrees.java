@@ -1,5 +1,6 @@
 package dev.koru.agent.local;
 
+import java.util.Comparator;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -91,7 +92,9 @@ final class ProcessTrees {
                 }
             }
         }
+        // Ancestors come first, because a shell would run its next command after the death of its child.
         return entries.stream()
+                .sorted(Comparator.comparingLong(Entry::startTicks))
                 .map(Entry::process)
                 .filter(process -> memberIds.contains(process.pid()))
                 .toList();
