@@ -48,4 +48,4 @@ A CUSUM that knows the site, metric and factor, and alarms in 5% of the outages,
 That was simulated on Poisson events with 100 to 500 expected in an outage. So the hold costs two to five times as much as that detector, and the probe more than doubles it.
 
 With 24 real agents behind a stopped proxy (`tools/robot_check/test_site_node.py`), a command moved all within 0.2 s. A flood took 6 to 18 s in four runs, including a restart of
-the node. The page came 3 s after the reconnection, and the probe 5 s later. No run has lasted until the verdict: a flood's first return follows 330 to 500 s of quiet.
+the node. The page came 3 s after the reconnection, and the probe 5 s later. One run lasted until the rollback, after 492 s: a flood's first return follows 330 to 500 s of quiet.
