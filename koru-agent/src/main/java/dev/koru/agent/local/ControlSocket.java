@@ -1,5 +1,6 @@
 package dev.koru.agent.local;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.koru.api.ApiException;
 import dev.koru.api.json.Json;
 import dev.koru.protocol.Components;
@@ -39,8 +40,11 @@ public final class ControlSocket implements Closeable {
     private final Semaphore clientPermits = new Semaphore(MAX_CLIENTS);
     private final Set<SocketClient> clients = ConcurrentHashMap.newKeySet();
 
-    /** By client id. Each completes when the last request of that client's latest connection has been passed to the event loop. */
-    private final Map<String, CompletableFuture<Boolean>> readCompletions = new ConcurrentHashMap<>();
+    /** {@code completion} completes when the connection's last request has been passed to the event loop. */
+    private record ReadProgress(CompletableFuture<Boolean> completion, AtomicLong requestCount) {}
+
+    /** By client id, for that client's latest connection. */
+    private final Map<String, ReadProgress> readProgresses = new ConcurrentHashMap<>();
 
     private ControlSocket(ServerSocketChannel server, EventLoop eventLoop, RequestDispatcher dispatcher) {
         this.server = server;
@@ -121,11 +125,12 @@ public final class ControlSocket implements Closeable {
 
     private void readRequests(SocketClient client) {
         Semaphore requestPermit = new Semaphore(1);
-        CompletableFuture<Boolean> readCompletion = new CompletableFuture<>();
+        ReadProgress progress = new ReadProgress(new CompletableFuture<>(), new AtomicLong());
         try {
             for (Optional<byte[]> line = client.readLine(); line.isPresent(); line = client.readLine()) {
-                Runnable task = parseRequest(client, line.get(), readCompletion);
+                Runnable task = parseRequest(client, line.get(), progress);
                 requestPermit.acquireUninterruptibly();
+ progress.requestCount().incrementAndGet();
                 eventLoop.execute(() -> {
                     requestPermit.release();
                     task.run();
@@ -139,18 +144,24 @@ public final class ControlSocket implements Closeable {
             dispatcher.onClientClosed(client);
             client.finishWriting();
         });
-        readCompletion.complete(true);
-        readCompletions.values().removeIf(CompletableFuture::isDone);
+        progress.completion().complete(true);
+        readProgresses.values().remove(progress);
     }
 
-    /** The gap of a client that has given up on a frozen agent includes the reports that wait in its previous connection. */
-    @SuppressWarnings("ReferenceEquality")
-    private void awaitPreviousConnection(String clientId, CompletableFuture<Boolean> readCompletion) {
-        CompletableFuture<Boolean> previous = readCompletions.put(clientId, readCompletion);
-        if (previous != null && previous != readCompletion) {
-            previous.completeOnTimeout(false, PREVIOUS_CONNECTION_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                    .join();
+    /**
+     * The gap of a client that has given up on a frozen agent includes the reports that wait in its previous connection.
+     * The timeout applies only once that connection is idle, because a slow agent can need longer to read it.
+     */
+    private void awaitPreviousConnection(String clientId, ReadProgress progress) {
+        ReadProgress previous = readProgresses.put(clientId, progress);
+        if (previous == null || previous.equals(progress)) {
+            return;
         }
+        long requestCount;
+        do {
+            requestCount = previous.requestCount().get();
+        } while (!previous.completion().copy().completeOnTimeout(false, PREVIOUS_CONNECTION_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()
+                && previous.requestCount().get() > requestCount);
     }
 
     private void runOnEventLoop(Runnable task) {
@@ -163,12 +174,12 @@ public final class ControlSocket implements Closeable {
     }
 
     /** Returns the task that handles or refuses {@code line} on the event loop. */
-    private Runnable parseRequest(SocketClient client, byte[] line, CompletableFuture<Boolean> readCompletion) {
+    private Runnable parseRequest(SocketClient client, byte[] line, ReadProgress progress) {
         int burstLineCount = client.getBurstLineCount();
         try {
             ControlRequest request = ControlRequest.parse(line);
             if (request instanceof ControlRequest.Identify identify) {
-                awaitPreviousConnection(identify.clientId(), readCompletion);
+                awaitPreviousConnection(identify.clientId(), progress);
             }
             return () -> {
                 try {
