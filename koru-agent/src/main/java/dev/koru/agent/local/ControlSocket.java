@@ -1,6 +1,5 @@
 package dev.koru.agent.local;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.koru.api.ApiException;
 import dev.koru.api.json.Json;
 import dev.koru.protocol.Components;
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -130,7 +130,7 @@ public final class ControlSocket implements Closeable {
             for (Optional<byte[]> line = client.readLine(); line.isPresent(); line = client.readLine()) {
                 Runnable task = parseRequest(client, line.get(), progress);
                 requestPermit.acquireUninterruptibly();
- progress.requestCount().incrementAndGet();
+                progress.requestCount().incrementAndGet();
                 eventLoop.execute(() -> {
                     requestPermit.release();
                     task.run();
@@ -160,7 +160,10 @@ public final class ControlSocket implements Closeable {
         long requestCount;
         do {
             requestCount = previous.requestCount().get();
-        } while (!previous.completion().copy().completeOnTimeout(false, PREVIOUS_CONNECTION_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()
+        } while (!previous.completion()
+                        .copy()
+                        .completeOnTimeout(false, PREVIOUS_CONNECTION_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                        .join()
                 && previous.requestCount().get() > requestCount);
     }
 

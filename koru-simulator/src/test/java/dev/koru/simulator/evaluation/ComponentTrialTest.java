@@ -66,11 +66,8 @@ class ComponentTrialTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void simultaneouslyHarmfulComponentsAreRolledBack() {
-        List<TrialResult> results = runTwoHarmfulComponents("added_per_hour: 1200");
-
-        assertAll(() -> assertBothAreRolledBack(results));
+        assertBothAreRolledBack(runTwoHarmfulComponents("added_per_hour: 1200"));
     }
 
     @Test
