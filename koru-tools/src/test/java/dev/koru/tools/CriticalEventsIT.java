@@ -65,7 +65,10 @@ class CriticalEventsIT {
         }
     }
 
-    /** Gives all cohorts of {@code task} a model of that name, and returns once {@code robot} has reported on it. */
+    /**
+     * Gives all cohorts of {@code task} a model of that name, and returns once {@code robot} has reported on it. The
+     * default guard is off, because it would hold the robot at its second event.
+     */
     private static void startRollout(String task, int eventCount, ReportingRobot robot) throws Exception {
         cluster.runCommand("metric define collision_count --kind incidents", 0);
         Files.writeString(cluster.resolvePath("model.bin"), task);
@@ -77,6 +80,7 @@ class CriticalEventsIT {
                 allow_unwatched: true
                 stages: [{percent: 100}]
                 critical_events: [{metric: collision_count, count: %2$d}]
+                local_guards: []
                 """.formatted(task, eventCount));
         cluster.runCommand("rollout start ./rollout.yaml", 0);
         while (!robot.readActiveModel().equals(task)) {
