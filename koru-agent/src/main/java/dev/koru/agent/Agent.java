@@ -421,9 +421,13 @@ public final class Agent {
 
         @Override
         public void onModelRunning(String component, long modelId) {
-            if (components.isRegistered(component)) {
-                sender.getActivations().setRunningModel(component, modelId);
-            }
+            // The cluster may have registered the component during an outage. A partition ignores unknown ones.
+            sender.getActivations().setRunningModel(component, modelId);
+        }
+
+        @Override
+        public void onRegistered(String component) {
+            sender.getActivations().addUnreportedTime(component);
         }
 
         @Override

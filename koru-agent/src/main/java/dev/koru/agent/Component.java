@@ -40,6 +40,9 @@ final class Component {
         /** The status is about to name {@code modelId}, which is 0 if no model runs. */
         void onModelRunning(String component, long modelId);
 
+        /** The cluster has named {@code component} for the first time. */
+        void onRegistered(String component);
+
         void onSignal(Summary.Builder signal);
 
         void onHolds(String component, List<Hold> holds);

@@ -33,8 +33,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * A robot's components, which share its connection, storage and model store. One exists once the configuration, the saved state,
- * a control process or the cluster names it. It is <i>registered</i> once the cluster has, and the cluster hears of no other.
- * Confined to the agent's event loop.
+ * a control process or the cluster names it. It is <i>registered</i> once the cluster has, and only the activation log
+ * names any other. Confined to the agent's event loop.
  */
 final class ComponentSet {
     private static final Set<String> ONLY_MAIN = Set.of(Components.MAIN);
@@ -221,6 +221,7 @@ final class ComponentSet {
                 && Components.isValidName(name)
                 && states.getRegisteredComponents().size() < RobotLimits.MAX_COMPONENTS) {
             states.registerComponent(name);
+            listener.onRegistered(name);
             if (!components.containsKey(name)) {
                 createComponent(name);
             }

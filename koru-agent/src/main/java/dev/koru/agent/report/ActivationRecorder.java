@@ -174,7 +174,7 @@ public final class ActivationRecorder {
     }
 
     /** Opens a period from the last contact on, unless the running model has one. */
-    private void addUnreportedTime(String component) {
+    public void addUnreportedTime(String component) {
         Long modelId = runningModelIds.get(component);
         if (contact != null && modelId != null && findOpenPeriod(component) == null) {
             addPeriod(component, modelId, contact.endMillis()).continued = true;
