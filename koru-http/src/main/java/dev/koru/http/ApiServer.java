@@ -15,6 +15,8 @@ import io.javalin.http.Context;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -30,6 +32,7 @@ public final class ApiServer implements AutoCloseable {
     private static final int IO_THREAD_COUNT = 24;
 
     private static final int MIN_THREAD_COUNT = 4;
+    private static final int STOP_TIMEOUT_SECONDS = 30;
 
     private final Javalin javalin;
     private final @Nullable WebhookDispatcher webhooks;
@@ -120,6 +123,9 @@ public final class ApiServer implements AutoCloseable {
         if (webhooks != null) {
             webhooks.close();
         }
-        javalin.stop();
+        // Jetty's selector can deadlock when it closes a connection whose response is being sent.
+        CompletableFuture.runAsync(javalin::stop, task -> new Thread(task, "http-stop").start())
+                .completeOnTimeout(null, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join();
     }
 }
