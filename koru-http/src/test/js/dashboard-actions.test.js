@@ -91,6 +91,8 @@ for (const [cause, stamp, isOffered] of [
     });
     await page.reload();
     await page.locator("#timeline").getByText("ended").waitFor();
+    // The buttons appear with the token's role, which another request reads.
+    await page.locator("#identity").getByText("(admin)").waitFor();
     assert.equal(await page.getByRole("button", { name: "Roll back" }).isVisible(), isOffered);
   });
 }

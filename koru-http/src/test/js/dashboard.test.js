@@ -75,6 +75,7 @@ test("a rollout to 60,000 cohorts, through a follower", async (context) => {
   await context.test("a viewer has no action buttons", async () => {
     const viewerPage = await openDashboard(await cluster.createToken("viewer"));
     await viewerPage.getByRole("heading", { name: "picker running" }).waitFor();
+    await viewerPage.locator("#identity").getByText("(viewer)").waitFor();
     assert.equal(await viewerPage.locator("#actions").getByRole("button").count(), 0);
     await viewerPage.close();
   });
