@@ -28,6 +28,9 @@ final class ModelSlots {
     static void applyDirective(AgentState.Builder state, Directive directive) {
         DesiredState desired = directive.getDesired();
         state.setCohortLacksModel(!desired.hasKnownGood());
+        if (state.hasPrevious()) {
+            state.getPreviousBuilder().setProbed(isProbed(state.getPrevious(), directive));
+        }
         labelSlots(state, directive);
         if (isRevoked(state.getPrevious(), directive)) {
             state.clearPrevious();
@@ -52,7 +55,7 @@ final class ModelSlots {
                     state.getFallbacksList().stream()
                             .filter(slot -> isKnownGood(slot, desired))
                             .findFirst());
-            state.setPrevious(demoted.toBuilder().setUnlisted(true));
+            state.setPrevious(demoted.toBuilder().setUnlisted(true).setProbed(isProbed(demoted, directive)));
         }
         if (isKnownGood(state.getPrevious(), desired)) {
             state.getPreviousBuilder().setRolloutId(getPromotingRolloutId(desired));
@@ -113,8 +116,17 @@ final class ModelSlots {
         }
         if (isForbidden(
                 state, state.getKnownGood().getDigest(), state.getKnownGood().getRolloutId())) {
-            replaceKnownGood(state, findReplacement(state));
+            replaceKnownGood(state, findReplacement(state).or(() -> findProbedModel(state)));
         }
+    }
+
+    /** The saved recall of a probe's old model returns the cohort to the probed one without a grant, so its order does too. */
+    private static Optional<ModelSlot> findProbedModel(AgentStateOrBuilder state) {
+        return streamPrevious(state)
+                .filter(slot -> slot.getProbed() && skipsRevokedFallbacks(state))
+                .filter(slot -> streamOrders(state).noneMatch(order -> order.getDigest().equals(slot.getDigest())))
+                .map(slot -> slot.toBuilder().clearUnlisted().clearProbed().build())
+                .findAny();
     }
 
     static void discardKnownGood(AgentState.Builder state) {
@@ -234,6 +246,16 @@ final class ModelSlots {
                         || (slot.getHardwareSpecific()
                                 && !slot.getHardwareRevision().equals(directive.getHardwareRevision())))
                 && findManifest(directive.getDesired(), slot.getDigest()).isEmpty();
+    }
+
+    /** Returns whether a probe withholds a model that the robot has had as this cohort's known-good one. */
+    private static boolean isProbed(ModelSlot slot, Directive directive) {
+        DesiredState desired = directive.getDesired();
+        ModelManifest suspect = desired.hasPrefetch() ? desired.getPrefetch() : desired.getCandidate();
+        return desired.getWatched()
+                && suspect.getDigest().equals(slot.getDigest())
+                && (slot.getProbed() || !slot.getUnlisted())
+                && slot.getCohortId() == directive.getStableCohortId();
     }
 
     /** A probe makes a stored fallback the known-good model again. That is a revert, so it needs no grant. */

@@ -179,13 +179,17 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     }
 
     /**
-     * Keeps the robot off a model until a directive releases the hold. An empty digest names the running model, or the one that the
-     * robot is already held off. An id of 0 draws a new one. A repeated request changes nothing.
+     * Keeps the robot off a model until a directive releases the hold. An empty digest names the model that the robot runs or is
+     * entering, or the one that it is already held off. An id of 0 draws a new one. A repeated request changes nothing.
      *
      * @throws IllegalArgumentException if {@code request} exceeds {@link dev.koru.protocol.HoldLimits}
      */
     public HoldResult placeHold(Hold request) {
-        HoldResult result = holds.placeHold(request, monitor.getRunningDigest());
+        // During an activate hook, the robot may already run the model that it enters.
+        String digest = lease != null && ports.controlProcess().isSwitchPending()
+                ? lease.getActivation().getDigest()
+                : monitor.getRunningDigest();
+        HoldResult result = holds.placeHold(request, digest);
         reconcile();
         return result;
     }

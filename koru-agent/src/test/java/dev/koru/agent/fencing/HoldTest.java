@@ -195,6 +195,49 @@ class HoldTest extends SingleRobotFixture {
         assertRunning(MODEL_B);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recallOfTheLastFallbackDuringAProbeCausesNoSafeStop(boolean held) {
+        promoteCandidate();
+        if (held) {
+            robot.agent.placeHold(REQUEST);
+        }
+        DesiredState.Builder probe = createStableState(MODEL_A).toBuilder().setPrefetch(MODEL_B).setWatched(true);
+        publishAndWait(probe);
+        publishAndWait(probe);
+        cluster.granting = false;
+
+        sendRecall(MODEL_A);
+        assertRunning(MODEL_B);
+        publishAndWait(createStableState(MODEL_B, MODEL_A).toBuilder());
+
+        robot.assertSwitches(MODEL_A, MODEL_B, MODEL_A, MODEL_B);
+    }
+
+    @Test
+    void recallOfTheLastFallbackDoesNotEnterAModelWhoseProbeHasEndedWithoutIt() {
+        holdPromotedModel();
+        publishAndWait(createStableState(MODEL_A).toBuilder().setPrefetch(MODEL_B).setWatched(true));
+        publishAndWait(createStableState(MODEL_A).toBuilder());
+
+        sendRecall(MODEL_A);
+
+        assertThat(robot.control.getRunningDigest()).isNull();
+    }
+
+    @Test
+    void commandDuringTheSwitchToACandidateHoldsTheCandidate() {
+        robot.switchTime = Duration.ofSeconds(10);
+        publishCandidate();
+        cluster.runSeconds(8);
+        robot.assertSwitches(MODEL_A, MODEL_B);
+
+        assertThat(robot.agent.placeHold(REQUEST).hold().getDigest()).isEqualTo(MODEL_B.getDigest());
+
+        cluster.runSeconds(60);
+        robot.assertSwitches(MODEL_A, MODEL_B, MODEL_A);
+    }
+
     @Test
     void holdOfACandidateDoesNotKeepTheRobotOutOfService() {
         activateCandidate();
