@@ -23,12 +23,10 @@ from harness import (
 )
 
 ROBOT_COUNT = int(os.environ.get("KORU_SITE_ROBOT_COUNT", "6"))
-TASK_COUNT = max(1, ROBOT_COUNT // 6)
 WAITS_FOR_ROLLBACK = "KORU_SITE_ROBOT_COUNT" in os.environ
 PROXY = {"https_proxy": "http://127.0.0.1:3128", "no_proxy": ""}
 NODE = "site-node"
 MODEL = "promoted"
-PREVIOUS_MODEL = "previous"
 
 
 def setUpModule() -> None:
@@ -38,23 +36,20 @@ def setUpModule() -> None:
 class SiteNodeTest(RobotFixture):
     def test_holds_a_good_model_on_command_and_a_flooding_one_by_itself(self) -> None:
         self.start_site()
-        # A probe would keep the site off this model for minutes after the release.
-        self.promote_site_model(PREVIOUS_MODEL, probes=False)
+        self.promote_site_model()
 
         self.proxy.send_signal(signal.SIGSTOP)
         self.assertIn(
-            f"keeps {ROBOT_COUNT} robots off {PREVIOUS_MODEL}",
-            run_koru(f"site revert --directory {NODE} --reason noise"),
+            f"keeps {ROBOT_COUNT} robots off {MODEL}", run_koru(f"site revert --directory {NODE} --reason noise")
         )
         self.wait_for_models(GOOD_MODEL, "command")
         self.wait_until(lambda: self.get_node_status()["uplink_down"])
         self.proxy.send_signal(signal.SIGCONT)
-        self.wait_until(lambda: "page" in self.list_decision_kinds(PREVIOUS_MODEL))
+        self.wait_until(lambda: "page" in self.list_decision_kinds())
         run_koru(f"robot release --site {self.robot_id} --reason test")
-        self.wait_for_models(PREVIOUS_MODEL, "return")
+        self.wait_for_models(MODEL, "return")
         self.wait_until(lambda: not self.get_node_status()["holds"])
 
-        self.promote_site_model(MODEL, probes=True)
         self.proxy.send_signal(signal.SIGSTOP)
         self.wait_until(lambda: self.get_node_status()["uplink_down"])
         self.node.kill()
@@ -62,7 +57,7 @@ class SiteNodeTest(RobotFixture):
         Path("flood").touch()
         onset = time.monotonic()
         self.start_node()
-        self.wait_for_models(PREVIOUS_MODEL, "flood, with a restart of the node", onset)
+        self.wait_for_models(GOOD_MODEL, "flood, with a restart of the node", onset)
         self.assertIn(
             "koru_site_holds 1\n", run_command("curl", "--silent", "--noproxy", "*", "http://127.0.0.1:7400/metrics")
         )
@@ -70,7 +65,7 @@ class SiteNodeTest(RobotFixture):
         self.node.kill()
         for name in self.robot_names[:4]:
             self.reboot_robot(name)
-            self.wait_for_text(Path(f"{name}-control.log"), f"running {PREVIOUS_MODEL}")
+            self.wait_for_text(Path(f"{name}-control.log"), "running {")
         self.assertFalse([name for name in self.robot_names[:4] if MODEL in Path(f"{name}-control.log").read_text()])
 
         probe_count = self.list_decision_kinds().count("probe_start")
@@ -81,7 +76,7 @@ class SiteNodeTest(RobotFixture):
         print(f"page: {time.monotonic() - reconnection:.1f} s after the uplink returned")
         self.wait_until(lambda: self.list_decision_kinds().count("probe_start") > probe_count)
         while WAITS_FOR_ROLLBACK and not {"rollback", "cohort_rollback"} & set(self.list_decision_kinds()):
-            self.assertLess(time.monotonic() - reconnection, 1800, run_koru(f"rollout explain {MODEL}"))
+            self.assertLess(time.monotonic() - reconnection, 900, run_koru(f"rollout explain {MODEL}"))
             time.sleep(3)
         print(f"end: {time.monotonic() - reconnection:.1f} s after the uplink returned")
         print(run_koru(f"rollout history {MODEL}"))
@@ -91,9 +86,7 @@ class SiteNodeTest(RobotFixture):
         self.proxy = self.start_process(Path("proxy.log"), "tinyproxy", "-d", "-c", "proxy.conf")
         self.robot_names = [self.robot_id, *(f"member-{index}" for index in range(1, ROBOT_COUNT))]
         self.enroll_robot()
-        self.enroll_site_members([NODE, *self.robot_names[1:]], "", task_count=TASK_COUNT)
-        if TASK_COUNT > 1:
-            run_koru("model baseline good")
+        self.enroll_site_members([NODE, *self.robot_names[1:]], "")
         self.start_node()
         self.wait_until(lambda: "koru site trust" in "".join(self.get_node_status()["problems"]))
         run_koru(f"site trust {NODE} {self.get_node_status()['key_digest']} --address 127.0.0.1:7400")
@@ -122,16 +115,16 @@ class SiteNodeTest(RobotFixture):
         )
         self.robot_processes[name] = [agent, control]
 
-    def promote_site_model(self, model: str, probes: bool) -> None:
-        Path("model").write_text(model)
-        run_koru(f"model register model --name {model}")
+    def promote_site_model(self) -> None:
+        Path("model").write_text(MODEL)
+        run_koru(f"model register model --name {MODEL}")
         stages = [{"percent": 100, "min_soak_seconds": 3600}]
-        spec = {"name": model, "model": model, "selector": {"sites": [self.robot_id]}, "stages": stages}
-        Path("rollout.yaml").write_text(json.dumps({**spec, "probes": probes}))
+        spec = {"name": MODEL, "model": MODEL, "selector": {"sites": [self.robot_id]}, "stages": stages}
+        Path("rollout.yaml").write_text(json.dumps(spec))
         run_koru("rollout start rollout.yaml")
-        self.wait_for_models(model, "rollout")
-        run_koru(f"rollout advance {model} --override --reason test")
-        self.wait_until(lambda: self.get_node_status()["watched_models"] == [model])
+        self.wait_for_models(MODEL, "rollout")
+        run_koru(f"rollout advance {MODEL} --override --reason test")
+        self.wait_until(lambda: self.get_node_status()["watched_models"] == [MODEL])
         self.wait_until(
             lambda: any(NODE in line and "127.0.0.1:7400" in line for line in run_koru("cluster status").splitlines())
         )
@@ -139,8 +132,8 @@ class SiteNodeTest(RobotFixture):
     def get_node_status(self) -> dict[str, Any]:
         return dict(json.loads(run_koru(f"site status --json --directory {NODE}"))["node"])
 
-    def list_decision_kinds(self, rollout: str = MODEL) -> list[str]:
-        history = json.loads(run_koru(f"rollout history {rollout} --json"))
+    def list_decision_kinds(self) -> list[str]:
+        history = json.loads(run_koru(f"rollout history {MODEL} --json"))
         return [decision["kind"] for decision in history["items"]]
 
     def wait_for_models(self, model: str, label: str, start: float | None = None) -> None:

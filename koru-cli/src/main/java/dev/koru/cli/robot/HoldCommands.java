@@ -52,7 +52,7 @@ final class HoldCommands {
         }
     }
 
-    @Command(name = "release", description = "End holds, so that their robots return to the assigned model.")
+    @Command(name = "release", description = "End holds and their probe, so that the robots return to the model.")
     static final class Release extends SelectingCommand {
         @Mixin
         ReasonOption reason;

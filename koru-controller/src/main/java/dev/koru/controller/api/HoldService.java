@@ -1,5 +1,8 @@
 package dev.koru.controller.api;
 
+import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
+import dev.koru.controller.state.ReportedHolds;
 import dev.koru.api.ApiException;
 import dev.koru.api.MutationContext;
 import dev.koru.api.robot.HoldApi;
@@ -54,36 +57,63 @@ public final class HoldService implements HoldApi {
         AtomicReference<HoldList> released = new AtomicReference<>(new HoldList(0, 0, List.of()));
         return requests.checkAndSave(command, state -> {
                     List<Match> matches = findMatches(state, request.toQuery());
-                    if (matches.isEmpty()) {
-                        throw ApiException.conflict(
-                                "no reported hold matches; a robot reports its holds once it is connected. See 'koru robot holds'");
-                    }
-                    command.setReleaseHolds(createRelease(state, request, matches));
+                    command.setReleaseHolds(createRelease(state, request.toQuery(), matches));
                     released.set(describeMatches(state, matches));
                 })
                 .thenApply(saved -> released.get());
     }
 
-    private static ReleaseHolds createRelease(ControllerState state, ReleaseRequest request, List<Match> matches) {
-        BitSet cohortIds = Cohorts.toSet(matches.stream()
-                .flatMap(match -> match.robotIds.stream())
-                .mapToInt(state.getInventory().getTable()::getRobotCohortIds));
+    /** A probe releases holds for each return, and keeps their robots on the old model between its returns. So those robots match too. */
+    private ReleaseHolds createRelease(ControllerState state, HoldQuery query, List<Match> matches) {
+        List<SiteHolds> sites = selectSites(state, query);
+        IntPredicate selected = createRobotFilter(state, query);
+        int[] robotIds = IntStream.concat(
+                        matches.stream().flatMap(match -> match.robotIds.stream()).mapToInt(Integer::intValue),
+                        sites.stream().flatMapToInt(site -> ReportedHolds.streamProbedRobots(state, site)))
+                .filter(selected)
+                .toArray();
+        if (robotIds.length == 0) {
+            throw ApiException.conflict(
+                    "no reported hold matches; a robot reports its holds once it is connected. See 'koru robot holds'");
+        }
+        BitSet cohortIds = Cohorts.toSet(IntStream.of(robotIds).map(state.getInventory().getTable()::getRobotCohortIds));
         return ReleaseHolds.newBuilder()
-                .setDigest(request.model() == null ? "" : matches.get(0).site.getDigest())
+                .setDigest(query.model() == null ? "" : sites.get(0).getDigest())
                 .addAllCohortIds(Cohorts.toList(cohortIds))
-                .addAllRobotIds(request.robotId() == null ? List.of() : matches.get(0).robotIds)
+                .addAllRobotIds(query.robotId() == null ? List.of() : List.of(robotIds[0]))
                 .setLastSequence(state.getHoldSequence())
                 .build();
     }
 
     private List<Match> findMatches(ControllerState state, HoldQuery query) {
+        List<SiteHolds> sites = selectSites(state, query);
+        IntPredicate selected = createRobotFilter(state, query);
+        return sites.stream()
+                .flatMap(site -> site.getGroupsList().stream()
+                        .map(group -> new Match(
+                                site,
+                                group,
+                                group.getRobotIdsList().stream()
+                                        .filter(selected::test)
+                                        .distinct()
+                                        .toList())))
+                .filter(match -> !match.robotIds.isEmpty())
+                .toList();
+    }
+
+    private IntPredicate createRobotFilter(ControllerState state, HoldQuery query) {
+        if (query.robotId() == null) {
+            return robotId -> true;
+        }
+        int selectedId = robotIndex.getRobot(state, query.robotId()).id();
+        return robotId -> robotId == selectedId;
+    }
+
+    private static List<SiteHolds> selectSites(ControllerState state, HoldQuery query) {
         FleetTable table = state.getInventory().getTable();
         String digest = query.model() == null
                 ? null
                 : Models.getModel(state, query.model()).getManifest().getDigest();
-        Integer robotId = query.robotId() == null
-                ? null
-                : robotIndex.getRobot(state, query.robotId()).id();
         if (query.site() != null) {
             Cohorts.checkSites(table, List.of(query.site()));
         }
@@ -91,15 +121,6 @@ public final class HoldService implements HoldApi {
                 .filter(site -> digest == null || digest.equals(site.getDigest()))
                 .filter(site -> query.site() == null
                         || query.site().equals(table.getSites(site.getSiteId()).getName()))
-                .flatMap(site -> site.getGroupsList().stream()
-                        .map(group -> new Match(
-                                site,
-                                group,
-                                group.getRobotIdsList().stream()
-                                        .filter(id -> robotId == null || robotId.equals(id))
-                                        .distinct()
-                                        .toList())))
-                .filter(match -> !match.robotIds.isEmpty())
                 .toList();
     }
 

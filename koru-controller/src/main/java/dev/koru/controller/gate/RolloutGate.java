@@ -1,5 +1,6 @@
 package dev.koru.controller.gate;
 
+import dev.koru.controller.state.ReportedHolds;
 import com.google.protobuf.ByteString;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.controller.proto.ControllerState;
@@ -221,6 +222,7 @@ final class RolloutGate implements AutoCloseable {
                 || state.getInventory().getRevision()
                         != holdState.getInventory().getRevision()) {
             open.setHolds(CohortHolds.listHolds(state, rollout.getModel().getDigest()));
+            open.setDismissedCohorts(ReportedHolds.listDismissedCohorts(state, rollout.getModel().getDigest()));
         }
         holdState = state;
     }

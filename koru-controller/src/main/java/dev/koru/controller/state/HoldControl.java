@@ -43,17 +43,37 @@ final class HoldControl {
         }
     }
 
-    /** A site that has no hold left may page again. After the gate's releases it may not, because a probe expects further holds. */
+    /**
+     * Also ends the probes of the cohorts that have no hold left. A site without any may page again. After the gate's releases it may
+     * not, because a probe expects further holds.
+     */
     static void releaseForOperator(Transaction transaction, ReleaseHolds release) {
-        ControllerState before = transaction.getPreviousState();
         ControllerState.Builder state = transaction.getState();
+        FleetTable table = state.getInventory().getTable();
+        BitSet cohortIds = Cohorts.toSet(release.getCohortIdsList());
         releaseHolds(state, release);
         for (int index = 0; index < state.getSiteHoldsCount(); index++) {
             SiteHolds site = state.getSiteHolds(index);
-            if (site.getGroupsCount() == 0 && before.getSiteHolds(index).getGroupsCount() > 0) {
-                state.setSiteHolds(index, site.toBuilder().clearPageEpochMillis());
+            if (!release.getDigest().isEmpty() && !release.getDigest().equals(site.getDigest())) {
+                continue;
+            }
+            BitSet dismissedIds = Cohorts.toSet(site.getReleasedRobotIdsList().stream()
+                    .filter(robotId -> release.getRobotIdsCount() == 0 || release.getRobotIdsList().contains(robotId))
+                    .filter(robotId -> isInCohorts(table, robotId, cohortIds))
+                    .mapToInt(table::getRobotCohortIds));
+            site.getGroupsList().stream()
+                    .flatMap(group -> group.getRobotIdsList().stream())
+                    .forEach(robotId -> dismissedIds.clear(table.getRobotCohortIds(robotId)));
+            if (!dismissedIds.isEmpty()) {
+                SiteHolds.Builder changed = site.toBuilder();
+                setDismissedCohorts(changed, Cohorts.unite(dismissedIds, Cohorts.toSet(site.getDismissedCohortIdsList())));
+                state.setSiteHolds(index, site.getGroupsCount() == 0 ? changed.clearPageEpochMillis() : changed);
             }
         }
+    }
+
+    static void setDismissedCohorts(SiteHolds.Builder site, BitSet cohortIds) {
+        site.clearDismissedCohortIds().addAllDismissedCohortIds(Cohorts.toList(cohortIds));
     }
 
     /** Forgets the holds and releases of robots that have left their site, or that no decision assigns the model any more. */

@@ -104,6 +104,11 @@ public final class HoldRecorder {
             }
         }
         changedSites.forEach((key, site) -> {
+            BitSet dismissedIds = Cohorts.toSet(site.getDismissedCohortIdsList());
+            site.getGroupsList().stream()
+                    .flatMap(group -> group.getRobotIdsList().stream())
+                    .forEach(robotId -> dismissedIds.clear(table.getRobotCohortIds(robotId)));
+            HoldControl.setDismissedCohorts(site, dismissedIds);
             if (!site.hasPageEpochMillis()
                     || Math.abs(nowMillis - site.getPageEpochMillis()) >= MIN_PAGE_INTERVAL.toMillis()) {
                 savePage(transaction, site.setPageEpochMillis(nowMillis).build());

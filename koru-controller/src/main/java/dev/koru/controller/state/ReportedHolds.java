@@ -29,6 +29,26 @@ public final class ReportedHolds {
                 .flatMap(site -> site.getGroupsList().stream());
     }
 
+    /** Returns the cohorts in which an operator has released every hold of the model, and no robot has held since. */
+    public static List<Integer> listDismissedCohorts(ControllerState state, String digest) {
+        return state.getSiteHoldsList().stream()
+                .filter(site -> site.getDigest().equals(digest))
+                .flatMap(site -> site.getDismissedCohortIdsList().stream())
+                .toList();
+    }
+
+    /** Returns the robots of {@code site} whose holds the gate has released for a return, and whose probe continues. */
+    public static IntStream streamProbedRobots(ControllerState state, SiteHolds site) {
+        BitSet cohortIds = new BitSet();
+        Rollouts.listMonitored(state).stream()
+                .filter(rollout -> Rollouts.hasModel(rollout, site.getDigest()))
+                .forEach(rollout -> cohortIds.or(Rollouts.getCohortsWithArms(rollout)));
+        site.getDismissedCohortIdsList().forEach(cohortIds::clear);
+        return site.getReleasedRobotIdsList().stream()
+                .mapToInt(Integer::intValue)
+                .filter(robotId -> HoldControl.isInCohorts(state.getInventory().getTable(), robotId, cohortIds));
+    }
+
     /** Returns the releases as a view has them. */
     public static RobotOverrides.Builder listReleases(ControllerState state) {
         List<Key> keys = new ArrayList<>();

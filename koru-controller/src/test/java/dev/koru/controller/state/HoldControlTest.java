@@ -37,6 +37,17 @@ class HoldControlTest {
     }
 
     @Test
+    void cohortIsDismissedFromAnOperatorsReleaseUntilItsNextHold() {
+        recordHolds("v2", HOLD_ID, 0, 1, 2);
+        fixture.applyStep("release", step -> step.addReleasedHoldCohortIds(2));
+        releaseHolds(fixture.getState().getHoldSequence(), 0, 1);
+        assertThat(ReportedHolds.listDismissedCohorts(fixture.getState(), "v2")).containsExactly(0, 1);
+
+        recordHolds("v2", HOLD_ID + 1, 0);
+        assertThat(ReportedHolds.listDismissedCohorts(fixture.getState(), "v2")).containsExactly(1);
+    }
+
+    @Test
     void repeatedOrReleasedHoldNeedsNoCommand() {
         recordHolds("v2", HOLD_ID, 0, 1);
         releaseHolds(fixture.getState().getHoldSequence(), 0);

@@ -51,6 +51,7 @@ public final class OfflineGate {
     private Conditions conditions = new Conditions(0, true, false, false, Set.of());
     private RandomGenerator random = new SplittableRandom(0);
     private List<CohortHold> holds = List.of();
+    private List<Integer> dismissedCohortIds = List.of();
     private long publishedVersion;
 
     /**
@@ -202,6 +203,12 @@ public final class OfflineGate {
         getGate().setHolds(holds);
     }
 
+    /** See {@link Gate#setDismissedCohorts}. */
+    public void setDismissedCohorts(List<Integer> cohortIds) {
+        dismissedCohortIds = List.copyOf(cohortIds);
+        getGate().setDismissedCohorts(dismissedCohortIds);
+    }
+
     /** See {@link Gate#recordForeignRollback}. It does nothing before the rollout's start. */
     public void recordForeignRollback() {
         if (gate != null) {
@@ -319,6 +326,7 @@ public final class OfflineGate {
     }
 
     private void restoreGate() {
+        getGate().setDismissedCohorts(dismissedCohortIds);
         getGate().setHolds(holds);
         getGate().restore(rollout.getSaved(), counts.getTimeMillis());
         configureCriticalMetrics();

@@ -236,6 +236,7 @@ final class DecisionPolicy {
         if (stage.isPromoted()) {
             if (getWatchedMillis() >= context.layout.getSpec().getWatchMillis()
                     && !grossHarm.isOpen()
+                    && !holdResponse.awaitsVerdict()
                     && scheduler.endAllProbes(decision)) {
                 decision.endWatch();
             }

@@ -107,6 +107,11 @@ public final class Gate implements AutoCloseable {
         context.robotHolds.setHolds(holds);
     }
 
+    /** Replaces the cohorts in which an operator has released every hold. The probes of those holds return them to the candidate. */
+    public void setDismissedCohorts(List<Integer> cohortIds) {
+        context.robotHolds.setDismissedCohorts(cohortIds);
+    }
+
     /** Tells the gate that a candidate of another component has just been rolled back, and so may explain the recent events. */
     public void recordForeignRollback(long nowMillis) {
         context.foreignHarm.recordRollback(nowMillis);

@@ -215,6 +215,32 @@ public final class ExperimentScheduler {
         return waitingCohorts.isEmpty();
     }
 
+    /** Returns the cohorts of {@code probe} that pass {@code filter} to the candidate, without a verdict. The probe continues with the others. */
+    void dismissCohorts(Probe probe, IntPredicate filter, Decision decision) {
+        Evidence probeEvidence = describeProbe(probe);
+        int[] cohorts = probe.removeCohorts(filter);
+        decision.getStep()
+                .addNotices(GateStep.Notice.newBuilder()
+                        .setKind(GateStep.Notice.Kind.KIND_PROBE_UNDECIDED)
+                        .addAllCohortIds(layout.listCohortIds(Arrays.stream(cohorts)))
+                        .setEvidence(probeEvidence)
+                        .setMessage("An operator has released the holds, so the cohorts return to the candidate."));
+        if (probe.streamCohorts().allMatch(filter)) {
+            probe.deleteState();
+            probes.values().remove(probe);
+            resetAssumedOdds(probe);
+        }
+        Arrays.stream(cohorts).forEach(waitingCohorts::set);
+        releaseWaitingCohorts(decision);
+    }
+
+    /** A probe of holds or late harm has given the detector odds for which it has seen no events. They would repeat the probe. */
+    private static void resetAssumedOdds(Probe probe) {
+        if (probe instanceof SequentialProbe sequential && !probe.state.getSequential().getStartedByOdds()) {
+            sequential.resetOdds();
+        }
+    }
+
     /** Probes the strongest of overlapping {@code anomalies}, and reports those that it cannot probe. */
     public void startProbes(List<Finding> anomalies, Decision decision) {
         BitSet takenCohorts = new BitSet();
@@ -412,6 +438,10 @@ public final class ExperimentScheduler {
                     sequential.adoptOdds();
                 }
             }
+        } else if (previous != null
+                && !previous.state.getSequential().getStartedByOdds()
+                && previous.state.getCohortsList().stream().anyMatch(context.robotHolds::isDismissed)) {
+            resetAssumedOdds(previous);
         } else if (previous instanceof SequentialProbe refused && refused.state.getPeriodMillis() == 0) {
             attribution.detector.repeatReport(refused.getCell());
         } else if (previous instanceof SequentialProbe ended
@@ -517,7 +547,8 @@ public final class ExperimentScheduler {
                 .setSuspectedRatio(anomaly.getRatio())
                 .setStartUnverifiedMillis(context.observations.getUnverifiedMillis())
                 .setMild(anomaly.isMild())
-                .setStartedByStops(anomaly.concernsStops());
+                .setStartedByStops(anomaly.concernsStops())
+                .setStartedByHolds(anomaly.concernsHolds());
         if (!layout.isDense(anomaly.metric())) {
             state.setStartAgeMillis(Arrays.stream(cohorts)
                     .mapToLong(assignments::getMillisSinceSwitch)

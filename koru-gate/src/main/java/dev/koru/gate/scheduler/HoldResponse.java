@@ -24,7 +24,8 @@ import java.util.stream.Stream;
 
 /**
  * Takes the holds of robots as anomalies. A hold proves nothing, so only a probe's own test can roll back. A cohort's holds are
- * released when that probe returns it to the candidate, and when it clears. A hold that a return has caused outlasts the probe.
+ * released when that probe returns it to the candidate, and when it ends without a rollback. A hold that a return has caused outlasts
+ * the probe. An operator's release takes the cohort out of the probe.
  */
 public final class HoldResponse {
     /** The robots of a site reconnect and upload within a few seconds, and should share one probe. */
@@ -88,6 +89,7 @@ public final class HoldResponse {
         if (!due && !context.assignments.hasChanges() && !context.records.hasChanges()) {
             return;
         }
+        List.copyOf(scheduler.getProbes()).forEach(probe -> dismissCohorts(probe, decision));
         followProbes(decision);
         if (due) {
             nextCheckMillis = context.getTimeMillis() + CHECK_INTERVAL_MILLIS;
@@ -116,6 +118,29 @@ public final class HoldResponse {
                 .toList();
     }
 
+    /** Returns whether a hold awaits its first probe or that probe's end. After the watch, nothing would release it. */
+    public boolean awaitsVerdict() {
+        return entries.streamCohorts().anyMatch(cohort -> entries.getEntry(cohort).getProbed())
+                || context.robotHolds
+                        .streamCohorts()
+                        .anyMatch(cohort -> isExposed(cohort) && isTestable(cohort) && !isBackingOff(cohort));
+    }
+
+    /** The cohorts without holds leave with the last held one. A pooled probe of the gate's own anomaly does not depend on any hold. */
+    private void dismissCohorts(Probe probe, Decision decision) {
+        int[] heldCohorts = probe.streamCohorts()
+                .filter(cohort -> entries.getEntry(cohort).getProbed())
+                .toArray();
+        if (IntStream.of(heldCohorts).noneMatch(context.robotHolds::isDismissed)
+                || (layout.isPooled(probe.state.getScope()) && !probe.state.getStartedByHolds())) {
+            return;
+        }
+        boolean endsProbe = IntStream.of(heldCohorts).allMatch(context.robotHolds::isDismissed)
+                && probe.streamCohorts().allMatch(cohort -> context.robotHolds.countRobots(cohort) == 0);
+        scheduler.dismissCohorts(probe, cohort -> endsProbe || context.robotHolds.isDismissed(cohort), decision);
+        IntStream.of(heldCohorts).filter(context.robotHolds::isDismissed).forEach(entries::removeEntry);
+    }
+
     private void followProbes(Decision decision) {
         Map<Integer, Probe> probesByCohort = new HashMap<>();
         scheduler
@@ -124,10 +149,11 @@ public final class HoldResponse {
                         .filter(cohort -> context.robotHolds.countRobots(cohort) > 0
                                 || entries.getEntry(cohort).getProbed())
                         .forEach(cohort -> probesByCohort.put(cohort, probe)));
-        BitSet clearedIds = new BitSet();
+        BitSet endedIds = new BitSet();
         decision.listNotices().stream()
-                .filter(notice -> notice.getKind() == GateStep.Notice.Kind.KIND_PROBE_CLEARED)
-                .forEach(notice -> notice.getCohortIdsList().forEach(clearedIds::set));
+                .filter(notice -> notice.getKind() == GateStep.Notice.Kind.KIND_PROBE_CLEARED
+ || notice.getKind() == GateStep.Notice.Kind.KIND_PROBE_UNDECIDED)
+                .forEach(notice -> notice.getCohortIdsList().forEach(endedIds::set));
         for (int cohort : IntStream.concat(context.robotHolds.streamCohorts(), entries.streamCohorts())
                 .distinct()
                 .toArray()) {
@@ -138,7 +164,7 @@ public final class HoldResponse {
             } else if (probe != null && testsMetric(probe, findMetricId(cohort))) {
                 followOpenProbe(cohort, entry, decision);
             } else if (entry.getProbed()) {
-                if (clearedIds.get(layout.getCohortId(cohort)) && !entry.getReturned()) {
+                if (endedIds.get(layout.getCohortId(cohort)) && !entry.getReturned()) {
                     releaseCohort(cohort, decision);
                 }
                 // A probe that has lost the cohort to another has decided nothing.
@@ -157,6 +183,10 @@ public final class HoldResponse {
             releaseCohort(cohort, decision);
             entry.setReturned(true);
         }
+        markProbed(cohort, entry);
+    }
+
+    private void markProbed(int cohort, Entry.Builder entry) {
         findMetricId(cohort).ifPresentOrElse(entry::setMetricId, entry::clearMetricId);
         entries.setEntry(
                 cohort,
@@ -213,6 +243,12 @@ public final class HoldResponse {
                                 .map(site -> createSiteAnomaly(site, cohortsBySite.getOrDefault(site, List.of())))
                                 .toList(),
                 decision);
+        // An operator can release the holds before the next step.
+        waiting.stream()
+                .filter(cohort -> context.findProbe(cohort)
+                        .filter(probe -> testsMetric((Probe) probe, findMetricId(cohort)))
+                        .isPresent())
+                .forEach(cohort -> markProbed(cohort, entries.getEntry(cohort).toBuilder()));
     }
 
     private Finding createSiteAnomaly(int site, List<Integer> waiting) {

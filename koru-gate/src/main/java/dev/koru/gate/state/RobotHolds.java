@@ -1,5 +1,6 @@
 package dev.koru.gate.state;
 
+import java.util.BitSet;
 import dev.koru.gate.design.Layout;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ public final class RobotHolds {
     private final Layout layout;
     private final Map<Integer, Integer> cohortsById = new HashMap<>();
     private final Map<Integer, CohortHold> holdsByCohort = new TreeMap<>();
+    private final BitSet dismissedCohorts = new BitSet();
 
     RobotHolds(Layout layout) {
         this.layout = layout;
@@ -23,6 +25,16 @@ public final class RobotHolds {
     public void setHolds(List<CohortHold> holds) {
         holdsByCohort.clear();
         holds.forEach(hold -> findCohort(hold.cohortId()).ifPresent(cohort -> holdsByCohort.put(cohort, hold)));
+    }
+
+    /** Replaces the cohorts in which an operator has released every hold, and no robot has held since. */
+    public void setDismissedCohorts(List<Integer> cohortIds) {
+        dismissedCohorts.clear();
+        cohortIds.forEach(cohortId -> findCohort(cohortId).ifPresent(dismissedCohorts::set));
+    }
+
+    public boolean isDismissed(int cohort) {
+        return dismissedCohorts.get(cohort);
     }
 
     public OptionalInt findCohort(int cohortId) {

@@ -1,5 +1,9 @@
 package dev.koru.gate.rollout;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.koru.protocol.BuiltInMetrics;
+import java.util.List;
 import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static dev.koru.gate.rollout.SimulatedFleet.multiplyTakeovers;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -126,6 +130,46 @@ class CountingTest {
         assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_ALARM))
                 .hasSize(5)
                 .allMatch(page -> page.getEvidence().getRule() == Evidence.Rule.RULE_LATE_HARM);
+        GateStep firstStep = fleet.steps.stream()
+                .filter(step -> !selectEvidence(step, GateStep.Notice.Kind.KIND_PROBE_STARTED).isEmpty())
+                .findFirst()
+                .orElseThrow();
+        assertThat(selectEvidence(firstStep, GateStep.Notice.Kind.KIND_PROBE_STARTED))
+                .allMatch(probe -> probe.getMetricId() == BuiltInMetrics.TAKEOVER)
+                .extracting(Evidence::getScope)
+                .hasSize(5)
+                .containsExactlyElementsOf(selectEvidence(firstStep, GateStep.Notice.Kind.KIND_ALARM).stream()
+                        .map(Evidence::getScope)
+                        .toList());
+    }
+
+    @Test
+    void liveDetectorsTakeNoReplayForASuddenRise() {
+        fleet.hourlyTakeoverCount = 1;
+        fleet.importHistory(age -> 1);
+        fleet.startWatch(createSpec());
+        fleet.gate.getSummaries().setLateCounting(false);
+
+        replayThreeHours(36);
+        fleet.runFor(Duration.ofMinutes(20));
+
+        fleet.assertNoRollback();
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void startsNoProbeForAReplayOfAGoodModel(int hourlyTakeoverCount) {
+        fleet.hourlyTakeoverCount = 1;
+        fleet.importHistory(age -> 1);
+        fleet.startWatch(createSpec());
+
+        replayThreeHours(hourlyTakeoverCount);
+        fleet.runFor(Duration.ofMinutes(20));
+
+        fleet.assertNoRollback();
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED)).isEmpty();
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_ALARM)).isEmpty();
     }
 
     @Test
@@ -239,6 +283,13 @@ class CountingTest {
     }
 
     /** Sends the reports of five sites that are between 10 s and three hours old. */
+    private static List<Evidence> selectEvidence(GateStep step, GateStep.Notice.Kind kind) {
+        return step.getNoticesList().stream()
+                .filter(notice -> notice.getKind() == kind)
+                .map(GateStep.Notice::getEvidence)
+                .toList();
+    }
+
     private void replayThreeHours(int hourlyTakeoverCount) {
         for (int robotId = 0; robotId < 360; robotId++) {
             for (int ageSeconds = 11; ageSeconds <= 3 * 3600; ageSeconds++) {

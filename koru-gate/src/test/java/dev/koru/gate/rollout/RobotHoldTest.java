@@ -60,6 +60,57 @@ class RobotHoldTest {
         fleet.assertNoRollback();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void operatorsReleaseEndsTheProbe(boolean afterReturn) {
+        startWatch(createSpec(), robot -> {});
+        holdRobots(RobotHoldTest::isAtFirstSite);
+        fleet.awaitNotice(Kind.KIND_PROBE_STARTED, Duration.ofSeconds(10));
+        assertThat(fleet.runUntil(() -> !afterReturn || heldRobotIds.size() < SITE_ROBOT_COUNT, Duration.ofHours(1)))
+                .isTrue();
+
+        dismissCohorts(COHORTS_PER_SITE);
+        fleet.gate.failOver();
+        fleet.runFor(Duration.ofSeconds(3));
+        assertThat(fleet.listCandidateCohortIds()).hasSize(4 * COHORTS_PER_SITE);
+
+        fleet.runFor(Duration.ofMinutes(10));
+        assertThat(fleet.listNotices(Kind.KIND_PROBE_STARTED)).hasSize(1);
+        assertThat(fleet.listNotices(Kind.KIND_PROBE_UNDECIDED))
+                .singleElement()
+                .matches(notice -> !notice.getPage() && notice.getCohortIdsCount() == COHORTS_PER_SITE);
+    }
+
+    @Test
+    void probeContinuesWithTheCohortsThatNoOperatorHasReleased() {
+        startWatch(createSpec(), robot -> {});
+        holdRobots(RobotHoldTest::isAtFirstSite);
+        setBehavior(robot -> harmUntilHeld(
+                robot, robotId -> robotId >= ROBOTS_PER_COHORT && isAtFirstSite(robotId), robot.onCandidate));
+        fleet.awaitNotice(Kind.KIND_PROBE_STARTED, Duration.ofSeconds(10));
+
+        dismissCohorts(1);
+        fleet.runFor(Duration.ofSeconds(3));
+
+        assertThat(fleet.listCandidateCohortIds()).contains(0).doesNotContain(1);
+        fleet.awaitRollback(Duration.ofHours(2));
+    }
+
+    @Test
+    void watchEndsOnlyAfterTheProbeOfAHold() {
+        startWatch(createSpec().setWatchMillis(Duration.ofMinutes(30).toMillis()), robot -> {});
+        fleet.gate.setConditions(new Conditions(0, true, false, false, Set.of(0)));
+        holdRobots(RobotHoldTest::isAtFirstSite);
+        fleet.runFor(Duration.ofMinutes(31));
+        assertThat(fleet.gate.hasEnded()).isFalse();
+
+        fleet.gate.setConditions(new Conditions(0, true, false, false, Set.of()));
+
+        assertThat(fleet.runUntil(fleet.gate::hasEnded, Duration.ofHours(1))).isTrue();
+        fleet.runFor(Duration.ofSeconds(1));
+        assertThat(heldRobotIds).isEmpty();
+    }
+
     /** The guards end each return's flood after 10 s, long before the probe's washout ends. */
     @ParameterizedTest
     @ValueSource(ints = {BuiltInMetrics.TAKEOVER, BuiltInMetrics.CRASH})
@@ -234,6 +285,12 @@ class RobotHoldTest {
     private void holdRobots(IntPredicate robots) {
         IntStream.range(0, 4 * SITE_ROBOT_COUNT).filter(robots).forEach(heldRobotIds::add);
         reportHolds();
+    }
+
+    private void dismissCohorts(int cohortCount) {
+        heldRobotIds.removeIf(robotId -> robotId < cohortCount * ROBOTS_PER_COHORT);
+        reportHolds();
+        fleet.gate.setDismissedCohorts(IntStream.range(0, cohortCount).boxed().toList());
     }
 
     private void reportHolds() {

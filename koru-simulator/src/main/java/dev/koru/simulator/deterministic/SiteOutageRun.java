@@ -4,7 +4,6 @@ import dev.koru.api.cluster.Settings;
 import dev.koru.api.cluster.SiteCacheAddress;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
-import dev.koru.api.robot.HoldQuery;
 import dev.koru.api.robot.ReleaseRequest;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
@@ -41,6 +40,9 @@ final class SiteOutageRun {
     private static final Duration HOLD_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration SETUP_TIMEOUT = Duration.ofMinutes(2);
+
+    /** The release follows the probe's start by a multiple of this, so that it can follow a return too. */
+    private static final int PROBE_STEP_SECONDS = 150;
 
     final Simulation simulation;
     final VirtualCluster cluster;
@@ -192,18 +194,13 @@ final class SiteOutageRun {
             operator.rollBack(client.call(api -> api.rollouts().getStatus(model.getName())));
             require("confirm the rollback", PAGE_TIMEOUT, operator::isLastRollbackConfirmed);
         } else {
-            if (client.call(api -> api.holds().listHolds(new HoldQuery(null, SITE, null)))
-                            .robotCount()
-                    > 0) {
-                client.mutate((api, context) ->
-                        api.holds().releaseHolds(context, new ReleaseRequest(null, SITE, null, "simulated")));
+            runSeconds(random.nextInt(3) * PROBE_STEP_SECONDS);
+            client.mutate((api, context) ->
+                    api.holds().releaseHolds(context, new ReleaseRequest(null, SITE, null, "simulated")));
+            require("return to the good model", PAGE_TIMEOUT, () -> siteRobots.stream().allMatch(this::runsModel));
+            if (simulation.tryRunUntil(() -> !siteRobots.stream().allMatch(this::runsModel), PAGE_TIMEOUT)) {
+                failures.add("a robot left the good model again at " + simulation.getTimeMillis() + " ms");
             }
-            // A release does not end the probe that the hold has started, which can take hours at a quiet site.
-            require(
-                    "return to the good model, or enter a probe",
-                    PAGE_TIMEOUT,
-                    () -> siteRobots.stream().allMatch(this::runsModel)
-                            || hasDecision(decision -> decision.kind() == DecisionKind.PROBE_START));
         }
         require(
                 "end its node's hold",

@@ -125,6 +125,23 @@ class HoldFlowTest {
         assertThat(listHolds().robotCount()).isZero();
     }
 
+    @Test
+    void releaseEndsAProbeThatHasAlreadyReleasedTheHoldForAReturn() {
+        promoteModel(true);
+        siteRobots.get(0).getRobot().placeHold(COMMAND);
+        waitForDecision(DecisionKind.PROBE_START);
+        for (int seconds = 0; listHolds().robotCount() > 0; seconds += 5) {
+            assertThat(seconds).isLessThan(3600);
+            runSeconds(5);
+        }
+
+        assertThat(releaseHolds("site-0", null).robotCount()).isZero();
+        runSeconds(10);
+
+        assertThat(client.readLog()).extracting(Decision::kind).endsWith(DecisionKind.PROBE_UNDECIDED);
+        assertThat(countRobotsOnModel()).isEqualTo(10);
+    }
+
     private void waitForDecision(DecisionKind kind) {
         for (int minute = 0; client.readLog().stream().noneMatch(decision -> decision.kind() == kind); minute++) {
             assertThat(minute).as("%s in %s", kind, client.readLog()).isLessThan(15);
