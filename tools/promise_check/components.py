@@ -63,7 +63,7 @@ def lose_ingest_nodes(check: RegionCheck) -> None:
     model = f"{random.choice(COMPONENTS)}-evidence"
     critical_events = [{"metric": "safety_stop", "count": 4}]
     spec = {"shadow": False, "metrics": ["takeover"], "stages": [{"percent": 50}, {"percent": 100}]}
-    check.start_candidate(model, critical_events=critical_events, local_guards=[], **spec)
+    check.start_candidate(model, critical_events=critical_events, **spec)
     canary_count = len(check.read_resource(f"/decisions?rollout={model}")["items"][0]["cohort_ids"])
     require_condition("activation", lambda: sum(robot.is_running(model) for robot in check.robots) == canary_count)
     canaries = [robot for robot in check.robots if robot.is_running(model)]

@@ -49,9 +49,8 @@ def report_around_fault(check: PromiseCheck, canaries: list[Robot], fault: str) 
 def reach_event_limit(check: PromiseCheck, name: str) -> None:
     faults = random.sample([*FAULTS, "kill all"], len(FAULTS) + 1)
     event_limit = 2 * len(faults) + 1
-    # The default guard would take a robot off the candidate after two events, and its further ones would not count.
     critical_events = [{"metric": "safety_stop", "count": event_limit}]
-    digest = start_canaries(check, name, critical_events=critical_events, local_guards=[])
+    digest = start_canaries(check, name, critical_events=critical_events)
     canaries = [robot for robot in check.robots if robot.get_running_digest() == digest]
     report_safety_stop(next(robot for robot in check.robots if robot not in canaries))
     for fault in faults:

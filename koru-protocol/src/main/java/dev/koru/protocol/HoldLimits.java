@@ -22,6 +22,9 @@ public final class HoldLimits {
     /** A guard counts a robot's events at most this often. */
     public static final long MIN_INCIDENT_GAP_MILLIS = 10_000;
 
+    /** A guard's {@code flood_event_count} applies to this time. */
+    public static final long FLOOD_WINDOW_MILLIS = 20_000;
+
     private HoldLimits() {}
 
     /** Returns the fields of {@code hold} that a robot stores and uploads, or throws {@link IllegalArgumentException}. */

@@ -65,10 +65,7 @@ class CriticalEventsIT {
         }
     }
 
-    /**
-     * Gives all cohorts of {@code task} a model of that name, and returns once {@code robot} has reported on it. The
-     * default guard is off, because it would hold the robot at its second event.
-     */
+    /** Gives all cohorts of {@code task} a model of that name, and returns once {@code robot} has reported on it. */
     private static void startRollout(String task, int eventCount, ReportingRobot robot) throws Exception {
         cluster.runCommand("metric define collision_count --kind incidents", 0);
         Files.writeString(cluster.resolvePath("model.bin"), task);
@@ -80,7 +77,6 @@ class CriticalEventsIT {
                 allow_unwatched: true
                 stages: [{percent: 100}]
                 critical_events: [{metric: collision_count, count: %2$d}]
-                local_guards: []
                 """.formatted(task, eventCount));
         cluster.runCommand("rollout start ./rollout.yaml", 0);
         while (!robot.readActiveModel().equals(task)) {

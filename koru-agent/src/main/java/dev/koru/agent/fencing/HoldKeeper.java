@@ -144,12 +144,7 @@ final class HoldKeeper {
                         .setSource(Hold.Source.SOURCE_LOCAL_GUARD)
                         .setMetric(guard.getMetric())
                         .setFlooded(getWindow(guard).isFlooded())
-                        .setReason("a local guard counted %d %s of %s within %d s"
-                                .formatted(
-                                        guard.getCount(),
-                                        guard.getCount() == 1 ? "incident" : "incidents",
-                                        guard.getMetric(),
-                                        guard.getWindowSeconds()))
+                        .setReason(getWindow(guard).describeCause())
                         .build(),
                 null);
         return true;

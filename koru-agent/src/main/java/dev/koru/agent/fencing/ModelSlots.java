@@ -124,7 +124,8 @@ final class ModelSlots {
     private static Optional<ModelSlot> findProbedModel(AgentStateOrBuilder state) {
         return streamPrevious(state)
                 .filter(slot -> slot.getProbed() && skipsRevokedFallbacks(state))
-                .filter(slot -> streamOrders(state).noneMatch(order -> order.getDigest().equals(slot.getDigest())))
+                .filter(slot ->
+                        streamOrders(state).noneMatch(order -> order.getDigest().equals(slot.getDigest())))
                 .map(slot -> slot.toBuilder().clearUnlisted().clearProbed().build())
                 .findAny();
     }

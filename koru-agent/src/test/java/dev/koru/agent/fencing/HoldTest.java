@@ -202,7 +202,8 @@ class HoldTest extends SingleRobotFixture {
         if (held) {
             robot.agent.placeHold(REQUEST);
         }
-        DesiredState.Builder probe = createStableState(MODEL_A).toBuilder().setPrefetch(MODEL_B).setWatched(true);
+        DesiredState.Builder probe =
+                createStableState(MODEL_A).toBuilder().setPrefetch(MODEL_B).setWatched(true);
         publishAndWait(probe);
         publishAndWait(probe);
         cluster.granting = false;
@@ -217,7 +218,8 @@ class HoldTest extends SingleRobotFixture {
     @Test
     void recallOfTheLastFallbackDoesNotEnterAModelWhoseProbeHasEndedWithoutIt() {
         holdPromotedModel();
-        publishAndWait(createStableState(MODEL_A).toBuilder().setPrefetch(MODEL_B).setWatched(true));
+        publishAndWait(
+                createStableState(MODEL_A).toBuilder().setPrefetch(MODEL_B).setWatched(true));
         publishAndWait(createStableState(MODEL_A).toBuilder());
 
         sendRecall(MODEL_A);

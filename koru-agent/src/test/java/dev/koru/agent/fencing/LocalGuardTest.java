@@ -52,6 +52,35 @@ class LocalGuardTest extends SingleRobotFixture {
         assertThat(robot.agent.listHolds()).hasSize(expectedHoldCount).noneMatch(Hold::getFlooded);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "2, 1, 7, 14 events of collision_count within 20 s",
+        "500, 1, 5, 15 events of collision_count within 20 s",
+        "1, 4, 84, 84 events of collision_count within 600 s",
+        "1, 20, 58, 20 incidents of collision_count within 2400 s",
+        "1, 120, 20, 20 incidents of collision_count within 2400 s"
+    })
+    void defaultGuardWithoutAHistoryHoldsLastingHarm(
+            int eventCount, int gapSeconds, int expectedReportCount, String expectedCause) {
+        promoteCandidate();
+        publishGuard(LocalGuard.newBuilder()
+                .setMetric("collision_count")
+                .setCount(20)
+                .setWindowSeconds(2400)
+                .setFloodEventCount(14));
+        robot.disconnect();
+        HealthReport report = NORMAL_REPORT.withReadings(List.of(MetricReading.ofCount("collision_count", eventCount)));
+
+        for (int index = 0; index < expectedReportCount; index++) {
+            assertThat(robot.agent.listHolds()).isEmpty();
+            robot.submitReports(report, 1);
+            robot.submitReports(NORMAL_REPORT, gapSeconds - 1);
+        }
+
+        robot.waitForModel(MODEL_A, 1);
+        assertThat(robot.agent.getStatus().getCause()).isEqualTo("a local guard counted " + expectedCause);
+    }
+
     @Test
     void ignoresTheEventsOfAnotherModel() {
         cluster.granting = false;
@@ -110,12 +139,12 @@ class LocalGuardTest extends SingleRobotFixture {
     }
 
     private void publishGuard(String metric) {
+        publishGuard(LocalGuard.newBuilder().setMetric(metric).setCount(2).setWindowSeconds(600));
+    }
+
+    private void publishGuard(LocalGuard.Builder guard) {
         cluster.publishState(cluster.directive.getDesired().toBuilder()
-                .addLocalGuards(LocalGuard.newBuilder()
-                        .setDigest(MODEL_B.getDigest())
-                        .setMetric(metric)
-                        .setCount(2)
-                        .setWindowSeconds(600))
+                .addLocalGuards(guard.setDigest(MODEL_B.getDigest()))
                 .build());
         cluster.runSeconds(1);
     }

@@ -1,8 +1,5 @@
 package dev.koru.controller.api;
 
-import java.util.stream.IntStream;
-import java.util.function.IntPredicate;
-import dev.koru.controller.state.ReportedHolds;
 import dev.koru.api.ApiException;
 import dev.koru.api.MutationContext;
 import dev.koru.api.robot.HoldApi;
@@ -15,6 +12,7 @@ import dev.koru.controller.proto.ReleaseHolds;
 import dev.koru.controller.proto.SiteHolds;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Models;
+import dev.koru.controller.state.ReportedHolds;
 import dev.koru.controller.state.StoredDocuments;
 import dev.koru.protocol.Components;
 import dev.koru.protocol.wire.FleetTable;
@@ -26,6 +24,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Lists holds, and releases them for an operator. */
@@ -68,7 +68,9 @@ public final class HoldService implements HoldApi {
         List<SiteHolds> sites = selectSites(state, query);
         IntPredicate selected = createRobotFilter(state, query);
         int[] robotIds = IntStream.concat(
-                        matches.stream().flatMap(match -> match.robotIds.stream()).mapToInt(Integer::intValue),
+                        matches.stream()
+                                .flatMap(match -> match.robotIds.stream())
+                                .mapToInt(Integer::intValue),
                         sites.stream().flatMapToInt(site -> ReportedHolds.streamProbedRobots(state, site)))
                 .filter(selected)
                 .toArray();
@@ -76,7 +78,8 @@ public final class HoldService implements HoldApi {
             throw ApiException.conflict(
                     "no reported hold matches; a robot reports its holds once it is connected. See 'koru robot holds'");
         }
-        BitSet cohortIds = Cohorts.toSet(IntStream.of(robotIds).map(state.getInventory().getTable()::getRobotCohortIds));
+        BitSet cohortIds =
+                Cohorts.toSet(IntStream.of(robotIds).map(state.getInventory().getTable()::getRobotCohortIds));
         return ReleaseHolds.newBuilder()
                 .setDigest(query.model() == null ? "" : sites.get(0).getDigest())
                 .addAllCohortIds(Cohorts.toList(cohortIds))

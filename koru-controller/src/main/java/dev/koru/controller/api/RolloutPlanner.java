@@ -90,7 +90,7 @@ final class RolloutPlanner {
         return GatePlans.createPlan(state, spec, model.getDigest(), targets, history, seed);
     }
 
-    RolloutRecord createRollout(GatePlan plan, long rolloutId) {
+    RolloutRecord createRollout(GatePlan plan, FleetHistory history, long rolloutId) {
         RolloutRecord.Builder rollout = RolloutRecord.newBuilder()
                 .setId(rolloutId)
                 .setName(spec.name())
@@ -102,7 +102,8 @@ final class RolloutPlanner {
         spec.stages()
                 .forEach(stage -> rollout.addStages(
                         RolloutRecord.Stage.newBuilder().setRequiresApproval(stage.requireApproval())));
-        return rollout.build();
+        return rollout.addAllDefaultGuards(LocalGuards.fitDefaults(state, rollout.getSpec(), plan, history))
+                .build();
     }
 
     private boolean hasModel(int cohortId) {

@@ -21,6 +21,7 @@ import dev.koru.controller.proto.StartRollout;
 import dev.koru.controller.proto.StoredPlan;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.ComponentStates;
+import dev.koru.controller.state.LocalGuards;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.RequirementControl;
 import dev.koru.controller.state.Rollouts;
@@ -79,6 +80,7 @@ final class RolloutStarter {
     private RolloutPlan describePlan(ControllerState state, RolloutRecord rollout) {
         RolloutPlan plan = StoredDocuments.readPlan(rollout);
         List<String> notes = new ArrayList<>(Policies.describeViolations(state, rollout));
+        notes.addAll(LocalGuards.describeDefaults(rollout));
         notes.addAll(
                 RequirementControl.describeDependencies(state, rollout.getModel(), Rollouts.getTargetCohorts(rollout)));
         if (rollout.getModel().getComponent().equals(Components.MAIN)
@@ -197,6 +199,7 @@ final class RolloutStarter {
                             GatePlan plan = reproducible ? Planner.clearPoolRates(fitted) : fitted;
                             RolloutRecord rollout = planner.createRollout(
                                     plan,
+                                    history,
                                     Rollouts.computeId(
                                             state,
                                             spec.name(),

@@ -1,11 +1,11 @@
 package dev.koru.controller.gate;
 
-import dev.koru.controller.state.ReportedHolds;
 import com.google.protobuf.ByteString;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.ReportedHolds;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredDocuments;
 import dev.koru.controller.state.WatchCopies;
@@ -222,7 +222,8 @@ final class RolloutGate implements AutoCloseable {
                 || state.getInventory().getRevision()
                         != holdState.getInventory().getRevision()) {
             open.setHolds(CohortHolds.listHolds(state, rollout.getModel().getDigest()));
-            open.setDismissedCohorts(ReportedHolds.listDismissedCohorts(state, rollout.getModel().getDigest()));
+            open.setDismissedCohorts(
+                    ReportedHolds.listDismissedCohorts(state, rollout.getModel().getDigest()));
         }
         holdState = state;
     }

@@ -58,7 +58,8 @@ final class HoldControl {
                 continue;
             }
             BitSet dismissedIds = Cohorts.toSet(site.getReleasedRobotIdsList().stream()
-                    .filter(robotId -> release.getRobotIdsCount() == 0 || release.getRobotIdsList().contains(robotId))
+                    .filter(robotId -> release.getRobotIdsCount() == 0
+                            || release.getRobotIdsList().contains(robotId))
                     .filter(robotId -> isInCohorts(table, robotId, cohortIds))
                     .mapToInt(table::getRobotCohortIds));
             site.getGroupsList().stream()
@@ -66,7 +67,8 @@ final class HoldControl {
                     .forEach(robotId -> dismissedIds.clear(table.getRobotCohortIds(robotId)));
             if (!dismissedIds.isEmpty()) {
                 SiteHolds.Builder changed = site.toBuilder();
-                setDismissedCohorts(changed, Cohorts.unite(dismissedIds, Cohorts.toSet(site.getDismissedCohortIdsList())));
+                setDismissedCohorts(
+                        changed, Cohorts.unite(dismissedIds, Cohorts.toSet(site.getDismissedCohortIdsList())));
                 state.setSiteHolds(index, site.getGroupsCount() == 0 ? changed.clearPageEpochMillis() : changed);
             }
         }

@@ -7,6 +7,8 @@ import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StoredGuard;
 import dev.koru.controller.proto.StoredSpec;
+import dev.koru.count.history.FleetHistory;
+import dev.koru.gate.proto.GatePlan;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.HoldLimits;
@@ -42,28 +44,65 @@ public final class LocalGuards {
         }
         StoredSpec spec = rollout.getSpec();
         return Stream.concat(
-                        state.getAccess().getPolicy().getLocalGuardsList().stream(),
-                        spec.hasLocalGuards() ? spec.getLocalGuards().getElementsList().stream() : streamDefaults(spec))
+                        state.getAccess().getPolicy().getLocalGuardsList().stream()
+                                .map(LocalGuards::convertGuard),
+                        spec.hasLocalGuards()
+                                ? spec.getLocalGuards().getElementsList().stream()
+                                        .map(LocalGuards::convertGuard)
+                                : streamDefaults(rollout))
                 .distinct()
-                .map(guard -> LocalGuard.newBuilder()
+                .map(guard -> guard.toBuilder()
                         .setDigest(rollout.getModel().getDigest())
-                        .setMetric(guard.getMetric())
-                        .setCount(guard.getCount())
-                        .setWindowSeconds(guard.getWindowSeconds())
                         .build())
                 .toList();
     }
 
+    /** Returns the default guards for the record of a new rollout. */
+    public static List<LocalGuard> fitDefaults(
+            ControllerStateOrBuilder state, StoredSpec spec, GatePlan plan, FleetHistory history) {
+        return streamDefaultMetrics(spec)
+                .filter(metric -> FeatureLevels.supportsHolds(state.getSettings()))
+                .map(metric ->
+                        DefaultGuards.fitGuard(Metrics.getDefinition(state, metric), plan.getCohortsList(), history))
+                .toList();
+    }
+
+    /** Returns a sentence for the default guard of each critical metric. */
+    public static List<String> describeDefaults(RolloutRecord rollout) {
+        return rollout.getDefaultGuardsList().stream()
+                .filter(guard -> guard.getFloodEventCount() > 0)
+                .map(guard ->
+                        "The default local guard holds a robot at %d events of %s within %d s, or %d incidents within %d s."
+                                .formatted(
+                                        guard.getFloodEventCount(),
+                                        guard.getMetric(),
+                                        HoldLimits.FLOOD_WINDOW_MILLIS / 1000,
+                                        guard.getCount(),
+                                        guard.getWindowSeconds()))
+                .toList();
+    }
+
+    /** A rollout from before feature level 7, or one that was reconstructed, has no fitted guards. */
+    private static Stream<LocalGuard> streamDefaults(RolloutRecord rollout) {
+        return rollout.getDefaultGuardsCount() > 0
+                ? rollout.getDefaultGuardsList().stream()
+                : streamDefaultMetrics(rollout.getSpec()).map(DefaultGuards::createGuard);
+    }
+
     /** In shadow mode, nothing acts by itself unless the operator has stated it. */
-    private static Stream<StoredGuard> streamDefaults(StoredSpec spec) {
+    private static Stream<String> streamDefaultMetrics(StoredSpec spec) {
         return Stream.concat(
                         Stream.of(HoldLimits.FAILURE_METRIC),
                         spec.getCriticalEventsList().stream().map(StoredSpec.CriticalEvent::getMetric))
-                .filter(metric -> !spec.getShadow())
-                .map(metric -> StoredGuard.newBuilder()
-                        .setMetric(metric)
-                        .setCount(GuardSpec.DEFAULT_COUNT)
-                        .setWindowSeconds(GuardSpec.DEFAULT_WINDOW_SECONDS)
-                        .build());
+                .filter(metric -> !spec.getShadow() && !spec.hasLocalGuards())
+                .distinct();
+    }
+
+    private static LocalGuard convertGuard(StoredGuard guard) {
+        return LocalGuard.newBuilder()
+                .setMetric(guard.getMetric())
+                .setCount(guard.getCount())
+                .setWindowSeconds(guard.getWindowSeconds())
+                .build();
     }
 }

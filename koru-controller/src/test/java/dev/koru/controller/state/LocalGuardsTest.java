@@ -10,9 +10,15 @@ import dev.koru.controller.proto.ChangeAccess;
 import dev.koru.controller.proto.StoredGuard;
 import dev.koru.controller.proto.StoredPolicy;
 import dev.koru.controller.proto.StoredSpec;
+import dev.koru.count.history.FleetHistory;
+import dev.koru.count.proto.CohortDay;
+import dev.koru.gate.proto.GatePlan;
 import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.wire.LocalGuard;
+import dev.koru.protocol.wire.MetricDefinition;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,10 +37,36 @@ class LocalGuardsTest {
     void defaultsCountFailuresAndCriticalEventsUntilTheWatchEnds() {
         promoteModel(spec -> spec.addCriticalEvents(
                 StoredSpec.CriticalEvent.newBuilder().setMetric("safety_stop").setCount(5)));
-        assertThat(formatGuards()).containsExactly("crash 2 600", "safety_stop 2 600");
+        assertThat(formatGuards()).containsExactly("crash 2 600", "safety_stop 20 2400");
 
         fixture.applyStep("release", step -> step.setEndWatch(true));
         assertThat(formatGuards()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "collision_count, 0, 0, 20, 14",
+        "collision_count, 1, 1, 4, 10",
+        "collision_count, 1000, 1000, 11, 10",
+        "collision_count, 1000, 250, 16, 10",
+        "crash, 0, 0, 2, 0",
+        "crash, 1000, 1000, 3, 0"
+    })
+    void defaultFollowsTheRateAndTheRepeatsOfTheHistory(
+            String metric, long eventCount, long distinctCount, int expectedCount, int expectedFloodEventCount) {
+        CohortDay day = CohortDay.newBuilder()
+                .setWorkingSeconds(40_000f * 86_400)
+                .addEventCounts(eventCount)
+                .addDistinctCounts(distinctCount)
+                .build();
+
+        LocalGuard guard = DefaultGuards.fitGuard(
+                MetricDefinition.newBuilder().setName(metric).build(),
+                List.of(GatePlan.Cohort.newBuilder().setRobotCount(40_000).build()),
+                new FleetHistory(Map.of(0, List.of(day))));
+
+        assertThat(List.of(guard.getCount(), guard.getFloodEventCount()))
+                .containsExactly(expectedCount, expectedFloodEventCount);
     }
 
     @Test

@@ -236,7 +236,8 @@ public final class ExperimentScheduler {
 
     /** A probe of holds or late harm has given the detector odds for which it has seen no events. They would repeat the probe. */
     private static void resetAssumedOdds(Probe probe) {
-        if (probe instanceof SequentialProbe sequential && !probe.state.getSequential().getStartedByOdds()) {
+        if (probe instanceof SequentialProbe sequential
+                && !probe.state.getSequential().getStartedByOdds()) {
             sequential.resetOdds();
         }
     }

@@ -120,7 +120,8 @@ public final class HoldResponse {
 
     /** Returns whether a hold awaits its first probe or that probe's end. After the watch, nothing would release it. */
     public boolean awaitsVerdict() {
-        return entries.streamCohorts().anyMatch(cohort -> entries.getEntry(cohort).getProbed())
+        return entries.streamCohorts()
+                        .anyMatch(cohort -> entries.getEntry(cohort).getProbed())
                 || context.robotHolds
                         .streamCohorts()
                         .anyMatch(cohort -> isExposed(cohort) && isTestable(cohort) && !isBackingOff(cohort));
@@ -152,7 +153,7 @@ public final class HoldResponse {
         BitSet endedIds = new BitSet();
         decision.listNotices().stream()
                 .filter(notice -> notice.getKind() == GateStep.Notice.Kind.KIND_PROBE_CLEARED
- || notice.getKind() == GateStep.Notice.Kind.KIND_PROBE_UNDECIDED)
+                        || notice.getKind() == GateStep.Notice.Kind.KIND_PROBE_UNDECIDED)
                 .forEach(notice -> notice.getCohortIdsList().forEach(endedIds::set));
         for (int cohort : IntStream.concat(context.robotHolds.streamCohorts(), entries.streamCohorts())
                 .distinct()

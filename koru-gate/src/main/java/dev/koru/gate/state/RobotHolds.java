@@ -1,7 +1,7 @@
 package dev.koru.gate.state;
 
-import java.util.BitSet;
 import dev.koru.gate.design.Layout;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,20 +1,20 @@
 package dev.koru.gate.rollout;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.koru.protocol.BuiltInMetrics;
-import java.util.List;
 import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static dev.koru.gate.rollout.SimulatedFleet.multiplyTakeovers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.gate.proto.GateSpec;
+import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Data that is incomplete, late or faulty gives no wrong verdict. */
 class CountingTest {
@@ -131,7 +131,8 @@ class CountingTest {
                 .hasSize(5)
                 .allMatch(page -> page.getEvidence().getRule() == Evidence.Rule.RULE_LATE_HARM);
         GateStep firstStep = fleet.steps.stream()
-                .filter(step -> !selectEvidence(step, GateStep.Notice.Kind.KIND_PROBE_STARTED).isEmpty())
+                .filter(step -> !selectEvidence(step, GateStep.Notice.Kind.KIND_PROBE_STARTED)
+                        .isEmpty())
                 .findFirst()
                 .orElseThrow();
         assertThat(selectEvidence(firstStep, GateStep.Notice.Kind.KIND_PROBE_STARTED))

@@ -197,7 +197,10 @@ final class SiteOutageRun {
             runSeconds(random.nextInt(3) * PROBE_STEP_SECONDS);
             client.mutate((api, context) ->
                     api.holds().releaseHolds(context, new ReleaseRequest(null, SITE, null, "simulated")));
-            require("return to the good model", PAGE_TIMEOUT, () -> siteRobots.stream().allMatch(this::runsModel));
+            require(
+                    "return to the good model",
+                    PAGE_TIMEOUT,
+                    () -> siteRobots.stream().allMatch(this::runsModel));
             if (simulation.tryRunUntil(() -> !siteRobots.stream().allMatch(this::runsModel), PAGE_TIMEOUT)) {
                 failures.add("a robot left the good model again at " + simulation.getTimeMillis() + " ms");
             }
