@@ -3,7 +3,8 @@
 
 A cluster of the previous release upgrades node by node to this tree, with agents of both. Clusters of each older
 release take three paths: a full stop during a rollout; a full stop to the previous release, and then node by node; and
-node by node against the instructions, which may stall but must lose nothing.
+node by node against the instructions, which may stall but must lose nothing. On every path, agents of the previous
+release take part in the last rollout.
 
 Usage: upgrade.py LAUNCHER_OF_1197fe1 LAUNCHER_OF_7ed38c35 LAUNCHER_OF_THE_PREVIOUS_RELEASE
 """
@@ -47,7 +48,7 @@ def upgrade_agents(robots: list[Robot], launcher: Path) -> None:
         robot.restart_agent()
 
 
-def upgrade_with_full_stop(check: PromiseCheck, launcher: Path) -> None:
+def upgrade_with_full_stop(check: PromiseCheck, launcher: Path, previous_launcher: Path) -> None:
     promoted_digest = promote_model(check, "promoted-before")
     active_digest = check.start_rollout("active", len(check.robots))
     expected_decisions = list_decisions(check)
@@ -63,7 +64,7 @@ def upgrade_with_full_stop(check: PromiseCheck, launcher: Path) -> None:
     # The upgrade steps leave old agents until the next rollout, so they must obey the rollback of the active one.
     check.roll_back_and_wait("active", active_digest)
     require_model(check, promoted_digest)
-    upgrade_agents(check.robots[:2], launcher)
+    upgrade_agents(check.robots[:2], previous_launcher)
     require_model(check, promoted_digest)
 
     next_digest = promote_model(check, "promoted-after")
@@ -123,7 +124,7 @@ def roll_back_in_two_steps(check: PromiseCheck, name: str, digest: str, robots: 
     check.roll_back(name, digest)
 
 
-def upgrade_beside_refused_nodes(check: PromiseCheck) -> None:
+def upgrade_beside_refused_nodes(check: PromiseCheck, previous_launcher: Path) -> None:
     """The two old nodes save a rollback that the new one lacks. It must survive the rest of the upgrade."""
     promoted_digest = promote_model(check, "promoted-before")
     active_digest = check.start_rollout("active", len(check.robots))
@@ -143,12 +144,12 @@ def upgrade_beside_refused_nodes(check: PromiseCheck) -> None:
 
     if list_decisions(check) != expected_decisions:
         check.violations.append("P1: the upgrade without a full stop changed the saved decisions")
-    upgrade_agents(check.robots, LAUNCHER)
+    upgrade_agents(check.robots, previous_launcher)
     promote_model(check, "promoted-after")
     check.check_robots([])
 
 
-def upgrade_beside_halting_nodes(check: PromiseCheck) -> None:
+def upgrade_beside_halting_nodes(check: PromiseCheck, previous_launcher: Path) -> None:
     """The old nodes halt at the first entry of a new leader."""
     promoted_digest = promote_model(check, "promoted-before")
     active_digest = check.start_rollout("active", len(check.robots))
@@ -161,7 +162,7 @@ def upgrade_beside_halting_nodes(check: PromiseCheck) -> None:
 
     if list_decisions(check)[: len(expected_decisions)] != expected_decisions:
         check.violations.append("P1: the upgrade without a full stop changed the saved decisions")
-    upgrade_agents(check.robots, LAUNCHER)
+    upgrade_agents(check.robots, previous_launcher)
     require_model(check, active_digest)
     check.roll_back("active", active_digest)
     require_model(check, promoted_digest)
@@ -174,27 +175,27 @@ def upgrade_from_previous_release(check: PromiseCheck) -> None:
     check.check_robots([])
 
 
-def upgrade_twice(check: PromiseCheck, intermediate_launcher: Path) -> None:
-    upgrade_with_full_stop(check, intermediate_launcher)
+def upgrade_twice(check: PromiseCheck, previous_launcher: Path) -> None:
+    upgrade_with_full_stop(check, previous_launcher, previous_launcher)
     upgrade_node_by_node(check)
     check.check_robots([])
 
 
-def upgrade_directly(check: PromiseCheck) -> None:
-    upgrade_with_full_stop(check, LAUNCHER)
+def upgrade_directly(check: PromiseCheck, previous_launcher: Path) -> None:
+    upgrade_with_full_stop(check, LAUNCHER, previous_launcher)
     check.check_robots([])
 
 
 if __name__ == "__main__":
     first_launcher, second_launcher, previous_launcher = (Path(argument).resolve() for argument in sys.argv[1:])
-    upgrade_through_previous_release = partial(upgrade_twice, intermediate_launcher=previous_launcher)
-    runs = [
-        (previous_launcher, upgrade_from_previous_release),
+    older_runs = [
         (second_launcher, upgrade_directly),
-        (second_launcher, upgrade_through_previous_release),
+        (second_launcher, upgrade_twice),
         (second_launcher, upgrade_beside_halting_nodes),
         (first_launcher, upgrade_directly),
-        (first_launcher, upgrade_through_previous_release),
+        (first_launcher, upgrade_twice),
         (first_launcher, upgrade_beside_refused_nodes),
     ]
+    runs = [(previous_launcher, upgrade_from_previous_release)]
+    runs += [(launcher, partial(script, previous_launcher=previous_launcher)) for launcher, script in older_runs]
     sys.exit(max(run_check(launcher, script) for launcher, script in runs))
