@@ -18,7 +18,15 @@ The agent's other uses of coreutils, checked with uutils 0.0.17:
 
 **Detached programs.** A second model tester started the switch program with `setsid -f`, or as `(timeout 60 PROGRAM &)`. It had lost its parent and left the group, so it survived
 and activated the rolled-back model. Each run of a hook now has a random `KORU_HOOK_RUN_ID`, and both kills include the processes that have it. Matching the session would miss `setsid`,
-and Bash cannot become a subreaper. A detached program that clears its environment still escapes.
+and Bash cannot become a subreaper.
+
+**A new environment.** A third model tester used `env -i setsid -f`, and Python's `Popen(env=..., start_new_session=True)`. Both programs activated the rolled-back model after `rollback --wait`.
+The run id is now also the soft `RLIMIT_LOCKS`, which Linux has not enforced since 2.4, and which `/proc` shows for every user's processes. An inherited descriptor would not do, because Python closes those.
+
+**Another user.** That tester also ran the program as another user, as `sudo` does. The kill failed unnoticed, with the same result. Each killer now appends such survivors of `activate` to a file.
+The next `activate` runs at once, waits for them, and runs again. Waiting first would delay a hook that can end them itself, and a list in the agent's memory would be lost to the watchdog and the next agent.
+The watchdog stops the robot after one hook timeout of waiting. Open, and known from the code only: a survivor that has detached and reset its limits, a read-only agent directory,
+and a switch to no model, whose `safe_stop` waits for nothing.
 
 **Failed hooks.** A hook that exited with an error left its programs running, and one of them activated the rolled-back model too. Killing them was first rejected, because a hook that fails may have
 restarted the old model's program. But a timeout already kills that program, and the `activate` that follows may exit with 0 only if its model runs. The supervisor now kills a failed `activate`'s group and run id
@@ -29,6 +37,6 @@ If the supervisor is itself killed during that scan, the group is already stoppe
 ignored at its start. An interactive Bash restores SIGHUP alone, but competes for the terminal, and JNA needs a writable directory for its library. Hooks now start through
 `env --default-signal`. Where `env` lacks that option (GNU before 8.31, uutils 0.0.17), they inherit what the agent ignores, which under systemd is nothing.
 
-**Test.** `HookRunnerTest.timeoutKillsEveryProgramOfTheHook`, `cancellationKillsEveryProgramOfTheHook` and `failureKillsEveryProgramOfTheHook`, `AgentProcessTest.hookInheritsNoIgnoredSignal`, and `HookWatchdogTest`. `.ci/checks/uutils` repeats them with uutils.
+**Test.** `HookRunnerTest.timeoutKillsEveryProgramOfTheHook`, `cancellationKillsEveryProgramOfTheHook` and `failureKillsEveryProgramOfTheHook`, `AgentProcessTest.hookInheritsNoIgnoredSignal` and `programOfAnotherUserCannotUndoALaterSwitch` (which needs root), and `HookWatchdogTest`. `.ci/checks/uutils` repeats them with uutils.
 
 **Cost.** Three Bash processes for each running hook, instead of one `timeout`.

@@ -565,7 +565,7 @@ public final class HookControlProcess extends LocalControlProcess {
 
     private void killOrphans() {
         detectEndOfPreviousRevert();
-        orphans.forEach(ProcessTrees::killTree);
+        orphans.forEach(hookRunner::killTree);
         orphans = List.of();
     }
 

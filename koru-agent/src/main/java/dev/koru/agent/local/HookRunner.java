@@ -4,7 +4,9 @@ import dev.koru.protocol.Components;
 import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.EventLoop;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,6 +26,9 @@ public final class HookRunner {
 
     private static final String PROCESS_NAME = "koru-hook";
     private static final List<String> SCRIPT_NAMES = List.of("hook-functions.sh", "hook-supervisor.sh");
+
+    /** In a supervisor's command line, it follows {@code bash -c SCRIPT PROCESS_NAME TIMEOUT_SECONDS}. */
+    private static final int FAILURE_POLICY_INDEX = 5;
 
     /** An agent of release 9eedafde starts a hook with this prefix and the timeout. */
     private static final List<String> TIMEOUT_COMMAND = List.of("timeout", "-s", "KILL");
@@ -109,6 +114,30 @@ public final class HookRunner {
                 .toList();
     }
 
+    /** Kills a hook's supervisor or a watchdog with all of its programs, and records the survivors that can switch models. */
+    void killTree(ProcessHandle root) {
+        List<String> arguments = ProcessTrees.readArguments(root);
+        boolean switchesNoModel = BashScripts.hasProcessName(arguments, PROCESS_NAME)
+                && arguments.indexOf(FailurePolicy.KEEP_PROGRAMS.name()) == FAILURE_POLICY_INDEX;
+        List<ProcessTrees.Entry> survivors = ProcessTrees.killTree(root);
+        if (!switchesNoModel && !survivors.isEmpty()) {
+            recordSurvivors(survivors);
+        }
+    }
+
+    /** Makes every later {@code activate}, also that of a watchdog or another agent, wait for {@code survivors}. */
+    void recordSurvivors(List<ProcessTrees.Entry> survivors) {
+        List<String> lines = survivors.stream()
+                .map(survivor -> survivor.process().pid() + " " + survivor.startTicks())
+                .toList();
+        Path file = workingDirectory.resolve("hook-survivors." + componentName);
+        try {
+            Files.write(file, lines, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        } catch (IOException e) {
+            LOG.error("Cannot record the programs of a hook that could not be killed, {}: {}", lines, e.toString());
+        }
+    }
+
     private static boolean isHookOfPreviousRelease(ProcessHandle process, List<String> arguments) {
         int prefixSize = TIMEOUT_COMMAND.size();
         if (arguments.size() <= prefixSize + 1
@@ -161,7 +190,7 @@ public final class HookRunner {
         public void cancel() {
             cancelled = true;
             if (process != null) {
-                ProcessTrees.killTree(process.toHandle());
+                killTree(process.toHandle());
             }
         }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +13,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Finds and kills the processes of hooks and watchdogs through Linux's {@code /proc}. */
@@ -19,7 +22,10 @@ final class ProcessTrees {
     /** Unique to one run of a hook, so it identifies a program that has lost its parent and left the process group. */
     static final String RUN_ID_VARIABLE = "KORU_HOOK_RUN_ID";
 
-    private record Entry(ProcessHandle process, long parentId, long groupId, long startTicks) {}
+    /** The same id as a soft limit that Linux does not enforce, which a program keeps if it gets a new environment. */
+    private static final Pattern RUN_ID_LIMIT = Pattern.compile("Max file locks +([0-9]{19})");
+
+    record Entry(ProcessHandle process, long parentId, long groupId, long startTicks) {}
 
     private ProcessTrees() {}
 
@@ -27,10 +33,15 @@ final class ProcessTrees {
     static List<ProcessHandle> findProcesses(Path directory, BiPredicate<ProcessHandle, List<String>> filter) {
         return ProcessHandle.allProcesses()
                 .filter(process -> runsIn(process, directory))
-                .filter(process -> readFile(process, "cmdline")
-                        .filter(line -> filter.test(process, List.of(line.split("\0"))))
-                        .isPresent())
+                .filter(process -> filter.test(process, readArguments(process)))
                 .toList();
+    }
+
+    /** Returns the command line of {@code process}, or an empty list if it has exited. */
+    static List<String> readArguments(ProcessHandle process) {
+        return readFile(process, "cmdline")
+                .map(line -> List.of(line.split("\0")))
+                .orElse(List.of());
     }
 
     /** Returns true if {@code process} was started with that value of the environment variable {@code name}. */
@@ -42,12 +53,15 @@ final class ProcessTrees {
      * Kills {@code root}, its descendants, the process groups that they lead and the processes that share their
      * {@link #RUN_ID_VARIABLE}. It does nothing after {@code root} has exited, so the programs of a completed hook keep
      * running.
+     *
+     * @return the processes that could not be killed, because they run as another user
      */
-    static void killTree(ProcessHandle root) {
+    static List<Entry> killTree(ProcessHandle root) {
         Optional<Entry> rootEntry = readEntry(root);
         if (!root.isAlive() || rootEntry.isEmpty()) {
-            return;
+            return List.of();
         }
+        List<Entry> survivors = new ArrayList<>();
         Set<String> runIds = new HashSet<>();
         Set<Long> memberIds = new HashSet<>(Set.of(root.pid()));
         Set<ProcessHandle> killed = new HashSet<>();
@@ -55,28 +69,36 @@ final class ProcessTrees {
         boolean foundMember = true;
         while (foundMember) {
             foundMember = false;
-            for (ProcessHandle member :
-                    listMembers(memberIds, runIds, rootEntry.get().startTicks())) {
-                if (killed.add(member)) {
-                    foundMember |= member.destroyForcibly();
+            for (Entry member : listMembers(memberIds, runIds, rootEntry.get().startTicks())) {
+                if (!killed.add(member.process())) {
+                    continue;
+                }
+                if (member.process().destroyForcibly()) {
+                    foundMember = true;
+                } else if (member.process().isAlive()) {
+                    survivors.add(member);
                 }
             }
         }
+        return survivors;
     }
 
     /**
      * Extends {@code memberIds} by the children and group members of its processes and by those with one of {@code runIds},
      * extends that by the members' ids, and returns the members that exist.
      */
-    private static List<ProcessHandle> listMembers(Set<Long> memberIds, Set<String> runIds, long rootStartTicks) {
+    private static List<Entry> listMembers(Set<Long> memberIds, Set<String> runIds, long rootStartTicks) {
         List<Entry> entries = ProcessHandle.allProcesses()
                 .flatMap(process -> readEntry(process).stream())
                 .toList();
         // Reading the environment of an unrelated process could block on its memory, so earlier ones are omitted.
         Map<Entry, String> runIdsByEntry = new HashMap<>();
+        Optional<String> inheritedLimit = readRunIdLimit(ProcessHandle.current());
         entries.stream()
                 .filter(entry -> entry.startTicks() >= rootStartTicks)
-                .forEach(entry -> readVariable(entry.process(), RUN_ID_VARIABLE)
+                .forEach(entry -> readRunIdLimit(entry.process())
+                        .filter(limit -> !inheritedLimit.equals(Optional.of(limit)))
+                        .or(() -> readVariable(entry.process(), RUN_ID_VARIABLE))
                         .ifPresent(runId -> runIdsByEntry.put(entry, runId)));
         for (int previousSize = 0; previousSize < memberIds.size(); ) {
             previousSize = memberIds.size();
@@ -95,12 +117,18 @@ final class ProcessTrees {
         // Ancestors come first, because a shell would run its next command after the death of its child.
         return entries.stream()
                 .sorted(Comparator.comparingLong(Entry::startTicks))
-                .map(Entry::process)
-                .filter(process -> memberIds.contains(process.pid()))
+                .filter(entry -> memberIds.contains(entry.process().pid()))
                 .toList();
     }
 
-    private static Optional<Entry> readEntry(ProcessHandle process) {
+    private static Optional<String> readRunIdLimit(ProcessHandle process) {
+        return readFile(process, "limits")
+                .map(RUN_ID_LIMIT::matcher)
+                .filter(Matcher::find)
+                .map(match -> match.group(1));
+    }
+
+    static Optional<Entry> readEntry(ProcessHandle process) {
         // The fields after the parenthesized name begin with the state, the parent and the process group. The 20th is
         // the start time.
         return readFile(process, "stat")

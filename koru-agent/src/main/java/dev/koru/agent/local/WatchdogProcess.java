@@ -54,7 +54,7 @@ final class WatchdogProcess {
     /** Also kills a hook that the script is running. */
     void kill() {
         if (process != null) {
-            ProcessTrees.killTree(process.toHandle());
+            hookRunner.killTree(process.toHandle());
             // Closes the pipe.
             process.destroyForcibly();
             process = null;

@@ -2,6 +2,10 @@
 # Precedes hook-supervisor.sh and hook-watchdog.sh. Timeouts and kills use only builtins, because the implementations of
 # "timeout" differ in which processes they signal.
 
+# Has a line "PROCESS_ID START_TIME" for each survivor: a program of a killed or failed "activate" that could not be
+# killed, because it runs as another user. HookRunner appends to it too.
+survivor_file=hook-survivors.$KORU_COMPONENT
+
 # Sets "fields" to those that follow the name in the file "stat" of process $1: the state at index 0, the parent at 1, the
 # process group at 2 and the start time at 19.
 read_stat_fields() {
@@ -12,10 +16,19 @@ read_stat_fields() {
   [[ -n $stat ]]
 }
 
-# Sets "run_id" to the entry of KORU_HOOK_RUN_ID in the environment of process $1, or returns 1.
+# As in ProcessTrees: sets "run_id" to that of process $1, or returns 1. A limit equal to "inherited_limit" is no id.
 read_run_id() {
+  local limits=
+  read -r -d '' limits <"/proc/$1/limits"
+  if [[ $limits =~ Max\ file\ locks\ +([0-9]{19}) && ${BASH_REMATCH[1]} != "$inherited_limit" ]]; then
+    run_id=${BASH_REMATCH[1]}
+    return 0
+  fi
   while read -r -d '' run_id; do
-    [[ $run_id != KORU_HOOK_RUN_ID=* ]] || return 0
+    if [[ $run_id == KORU_HOOK_RUN_ID=* ]]; then
+      run_id=${run_id#*=}
+      return 0
+    fi
   done <"/proc/$1/environ"
   return 1
 }
@@ -30,9 +43,11 @@ kill_after_ancestors() {
 
 # Extends "members" by their descendants, the process groups that they lead and the processes since "start_time" that
 # share one of their "run_ids", and kills them all. They are stopped first, so that none forks or is reparented unseen.
+# With the failure policy KILL_PROGRAMS in $1, it records the survivors.
 kill_members() {
-  local directory process_id run_id found_member=1
+  local directory process_id run_id inherited_limit found_member=1
   local -A parents=()
+  inherited_limit=$(ulimit -S -x)
   while ((found_member)); do
     found_member=0
     for directory in /proc/[0-9]*; do
@@ -43,7 +58,11 @@ kill_members() {
         { ((fields[19] >= start_time)) && read_run_id "$process_id" && [[ -n ${run_ids[$run_id]} ]]; }; then
         members[$process_id]=1
         parents[$process_id]=${fields[1]}
-        kill -STOP "$process_id" && found_member=1
+        if kill -STOP "$process_id"; then
+          found_member=1
+        elif [[ $1 == KILL_PROGRAMS && -e $directory ]]; then
+          echo "$process_id ${fields[19]}" >>"$survivor_file"
+        fi
         read_run_id "$process_id" && run_ids[$run_id]=1
       fi
     done
@@ -53,36 +72,49 @@ kill_members() {
   done
 }
 
-# As in ProcessTrees: kills process $1 and everything that it has started, unless $1 has exited.
+# As in ProcessTrees: kills process $1 and everything that it has started, unless $1 has exited. $2 is its failure policy.
 kill_tree() {
   kill -STOP "$1" || return
   local -A members=(["$1"]=1) run_ids=()
   local -a fields
   read_stat_fields "$1"
   local start_time=${fields[19]}
-  kill_members
+  kill_members "$2"
 } 2>/dev/null
 
 # Kills what an exited hook has left running. Arguments: PROCESS_GROUP_ID RUN_ID
 kill_remaining_programs() {
   kill -STOP -- "-$1"
-  local -A members=(["$1"]=1) run_ids=(["KORU_HOOK_RUN_ID=$2"]=1)
+  local -A members=(["$1"]=1) run_ids=(["$2"]=1)
   local -a fields
   read_stat_fields "$BASHPID"
   local start_time=${fields[19]}
-  kill_members
+  kill_members KILL_PROGRAMS
+} 2>/dev/null
+
+has_running_survivor() {
+  local process_id start_time
+  local -a fields
+  while read -r process_id start_time; do
+    read_stat_fields "$process_id" && [[ ${fields[0]} != Z && ${fields[19]} == "$start_time" ]] && return 0
+  done <"$survivor_file"
+  return 1
 } 2>/dev/null
 
 # Runs a command in its own process group, and prints its exit code, that group's id and its run id.
 wait_for_hook() {
-  local run_id
-  read -r run_id </proc/sys/kernel/random/uuid
+  local uuid run_id
+  read -r uuid </proc/sys/kernel/random/uuid
+  # 19 decimal digits.
+  run_id=$((1 << 62 | 16#${uuid:0:3}${uuid:24}))
   set -m
   (
     # A hook and its programs must not inherit ignored signals. Bash cannot restore those that the agent was started
     # with, as under nohup. The second shell is there because "env" takes a path with "=" for an assignment.
     trap - TERM INT HUP
     export KORU_HOOK_RUN_ID=$run_id
+    # Linux does not enforce the limit on file locks, and a program inherits it also if it gets a new environment.
+    ulimit -S -x "$run_id" 2>/dev/null
     if env --default-signal true 2>/dev/null; then
       set -- env --default-signal bash -c 'exec -- "$@"' hook "$@"
     fi
@@ -98,7 +130,7 @@ wait_for_hook() {
 run_hook() (
   exec 3< <(wait_for_hook "${@:3}")
   if ! read -r -t "$1" -u 3 exit_code group_id run_id; then
-    kill_tree "$!"
+    kill_tree "$!" "$2"
     exit 137
   fi
   # With 75, a hook declines a switch and has changed nothing.
@@ -107,6 +139,27 @@ run_hook() (
   fi
   exit "$exit_code"
 )
+
+# Like run_hook, but an "activate" that succeeds beside a survivor is repeated after that has exited, because the survivor
+# can have undone its switch. Returns 137 if that takes over $1 seconds, which may be "unlimited".
+# Arguments: SURVIVOR_TIMEOUT_SECONDS TIMEOUT_SECONDS FAILURE_POLICY COMMAND...
+run_hook_until_alone() {
+  if [[ $3 == KILL_PROGRAMS && -e $survivor_file ]]; then
+    if has_running_survivor; then
+      run_hook "${@:2}" || return
+      echo "Waiting for programs of an earlier activate hook that cannot be killed. $PWD/$survivor_file lists them." >&2
+      SECONDS=0
+      while has_running_survivor; do
+        [[ $1 == unlimited ]] || ((SECONDS < $1)) || return 137
+        sleep 0.2
+      done
+      # The switch has started in time, so the hook must not decline its repetition.
+      unset KORU_GRANT_DEADLINE_MILLIS
+    fi
+    rm -f "$survivor_file" 2>/dev/null
+  fi
+  run_hook "${@:2}"
+}
 
 # A service manager or a terminal signals a whole process group, and a timeout or a revert must outlive the agent.
 trap '' TERM INT HUP

@@ -3,6 +3,6 @@
 # Arguments: TIMEOUT_SECONDS FAILURE_POLICY COMMAND...
 
 set -m
-run_hook "$@" &
+run_hook_until_alone unlimited "$@" &
 set +m
 wait "$!"

@@ -32,7 +32,7 @@ wait_for_agent_failure() {
 # A service manager can signal every process, including the hook. That is no failure of the model.
 activate_model() {
   for _ in 1 2 3; do
-    run_hook "$timeout_seconds" KILL_PROGRAMS "${activate[@]}"
+    run_hook_until_alone "$timeout_seconds" "$timeout_seconds" KILL_PROGRAMS "${activate[@]}"
     case $? in
       0) return 0 ;;
       129 | 130 | 143) ;;
@@ -67,7 +67,9 @@ is_model_intact() {
 
 wait_for_agent_failure
 if ((hook_process_id > 1)); then
-  kill_tree "$hook_process_id"
+  # The failure policy follows "bash -c SCRIPT PROCESS_NAME TIMEOUT_SECONDS".
+  mapfile -d '' supervisor_arguments 2>/dev/null <"/proc/$hook_process_id/cmdline"
+  kill_tree "$hook_process_id" "${supervisor_arguments[5]}"
 fi
 if [[ -n $KORU_MODEL_DIGEST ]] && { is_model_unchanged || is_model_intact; } && activate_model; then
   exit

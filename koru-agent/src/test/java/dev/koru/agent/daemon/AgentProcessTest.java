@@ -1,6 +1,7 @@
 package dev.koru.agent.daemon;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import dev.koru.agent.FakeCluster;
@@ -26,6 +27,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -68,7 +70,9 @@ class AgentProcessTest {
 
     @AfterEach
     void stopAgent() throws IOException, InterruptedException {
-        agent.destroyForcibly().waitFor();
+        if (agent != null) {
+            agent.destroyForcibly().waitFor();
+        }
         gateway.close();
     }
 
@@ -152,6 +156,38 @@ class AgentProcessTest {
         while (!Files.readString(directory.root().resolve("log")).contains("last line")) {
             Thread.sleep(20);
         }
+    }
+
+    /**
+     * Without CAP_KILL, root cannot signal another user's program, as an agent cannot signal {@code sudo}. The supervisor
+     * finds the survivor of the hook that fails, and the second agent finds that of the hook that hangs.
+     */
+    @ParameterizedTest
+    @CsvSource({"exit 1, failed or timed out", "echo hook hangs >&2; sleep 60, hook hangs"})
+    void programOfAnotherUserCannotUndoALaterSwitch(String hookEnd, String logText) throws Exception {
+        String withoutKill = "setpriv --bounding-set -kill";
+        assumeTrue(new ProcessBuilder("sh", "-c", withoutKill + " setpriv --reuid 65534 true")
+                        .start()
+                        .waitFor()
+                == 0);
+        Files.setPosixFilePermissions(directory.root(), PosixFilePermissions.fromString("rwxr-xr-x"));
+        Files.writeString(directory.root().resolve("activate"), """
+                [ ! -e switches ] || { echo hook >> switches; exit; }
+                setpriv --reuid 65534 sh -c 'echo started; until [ -e release ] || [ ! -e activate ]; do sleep 0.05; done; echo survivor' >> switches &
+                until [ -s switches ]; do sleep 0.01; done
+                """ + hookEnd);
+        configureHook("sh activate");
+        startAgent(Map.of(), "set -- " + withoutKill + " \"$@\";");
+        BufferedReader log = agent.errorReader(StandardCharsets.UTF_8);
+        assertThat(log.lines().anyMatch(line -> line.contains(logText))).isTrue();
+        agent.destroyForcibly().waitFor();
+        startAgent(Map.of(), "set -- " + withoutKill + " \"$@\";");
+        Path switches = directory.root().resolve("switches");
+        HookSwitchTest.waitUntil(() -> Files.readAllLines(switches).contains("hook"));
+
+        Files.createFile(directory.root().resolve("release"));
+
+        HookSwitchTest.waitUntil(() -> Files.readString(switches).endsWith("survivor\nhook\n"));
     }
 
     @ParameterizedTest

@@ -26,13 +26,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HookRunnerTest {
     private static final Duration KILL_TIMEOUT = Duration.ofSeconds(15);
 
-    /** In the last two, the program has lost its parent and left the hook's process group. */
+    /** In the last three, the program has lost its parent and left the hook's process group. */
     static final List<String> PROGRAM_STARTS = List.of(
             "%s & wait",
             "(%s &); sleep 600",
             "setsid %s & wait",
             "set -m; %s & kill -STOP $$",
             "setsid -f %s; sleep 600",
+            "env -i setsid -f %s; sleep 600",
             "(set -m; %s &); sleep 600");
 
     private static final String EXIT_AFTER_START = " until test -e program; do sleep 0.01; done; exit ";
@@ -127,7 +128,16 @@ class HookRunnerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"%s &", "(%s &);", "env -i %s &", "setsid %s &", "setsid -f %s;", "(set -m; %s &);"})
+    @ValueSource(
+            strings = {
+                "%s &",
+                "(%s &);",
+                "env -i %s &",
+                "setsid %s &",
+                "setsid -f %s;",
+                "env -i setsid -f %s;",
+                "(set -m; %s &);"
+            })
     @Timeout(60)
     void failureKillsEveryProgramOfTheHook(String programStart, @TempDir Path directory) throws Exception {
         waitForExit(startHookWithProgram(programStart + EXIT_AFTER_START + 1, directory, Duration.ofMinutes(1)));
@@ -147,6 +157,30 @@ class HookRunnerTest {
         } finally {
             ProcessHandle.of(readProgramId(directory)).ifPresent(ProcessHandle::destroyForcibly);
         }
+    }
+
+    @Test
+    @Timeout(60)
+    void activateIsRepeatedWithoutItsDeadlineAfterASurvivorHasExited(@TempDir Path directory) throws Exception {
+        Process survivor = new ProcessBuilder("cat").start();
+        HookRunner runner = createRunner(directory);
+        runner.recordSurvivors(
+                ProcessTrees.readEntry(survivor.toHandle()).stream().toList());
+        HookRunner.Execution hook = runner.startHook(
+                List.of("sh", "-c", "echo ${KORU_GRANT_DEADLINE_MILLIS:-none} >> deadlines"),
+                Map.of("KORU_GRANT_DEADLINE_MILLIS", "7"),
+                Duration.ofMinutes(1),
+                FailurePolicy.KILL_PROGRAMS,
+                exitCode -> {});
+        while (!Files.exists(directory.resolve("deadlines"))) {
+            Thread.sleep(10);
+        }
+
+        survivor.getOutputStream().close();
+        waitForExit(hook);
+
+        assertThat(Files.readAllLines(directory.resolve("deadlines"))).containsExactly("7", "none");
+        assertThat(directory.toFile().list()).containsExactly("deadlines");
     }
 
     private static HookRunner.Execution startHookWithProgram(String script, Path directory, Duration timeout)

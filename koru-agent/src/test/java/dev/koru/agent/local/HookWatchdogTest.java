@@ -47,6 +47,22 @@ class HookWatchdogTest {
         assertThat(directory.toFile().list()).containsExactly("activated");
     }
 
+    @Test
+    void revertsAndThenStopsIfASurvivorDoesNotExit(@TempDir Path modelDirectory) throws Exception {
+        String digest = ModelDigests.computeDigest("old".getBytes(StandardCharsets.UTF_8));
+        Files.writeString(modelDirectory.resolve(digest), "old");
+        Hooks hooks = new Hooks(List.of(), List.of("touch", "activated"), List.of("touch", "stopped"), 2);
+        HookRunner runner = new HookRunner(null, Components.MAIN, hooks, directory, modelDirectory);
+        runner.recordSurvivors(
+                ProcessTrees.readEntry(ProcessHandle.current()).stream().toList());
+        HookWatchdog watchdog = new HookWatchdog(runner);
+
+        watchdog.scheduleRevert(digest, Optional.empty(), Long.MAX_VALUE, 0);
+        watchdog.startRevert().get();
+
+        assertThat(directory.toFile().list()).contains("activated", "stopped");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             touch "activated $(cat "$KORU_MODEL_PATH")" | old | activated old
