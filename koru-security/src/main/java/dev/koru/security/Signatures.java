@@ -117,7 +117,7 @@ public final class Signatures {
         return "koru-model-v1\n" + digest;
     }
 
-    private static ByteString signText(String text, PrivateKey key) {
+    static ByteString signText(String text, PrivateKey key) {
         return signText(ALGORITHM, text, key);
     }
 
@@ -137,10 +137,14 @@ public final class Signatures {
     }
 
     private static boolean verifyText(String algorithm, String text, ByteString signature, PublicKey key) {
+        return verifyBytes(algorithm, text.getBytes(StandardCharsets.UTF_8), signature, key);
+    }
+
+    static boolean verifyBytes(String algorithm, byte[] content, ByteString signature, PublicKey key) {
         try {
             Signature verifier = Signature.getInstance(algorithm);
             verifier.initVerify(key);
-            verifier.update(text.getBytes(StandardCharsets.UTF_8));
+            verifier.update(content);
             return verifier.verify(signature.toByteArray());
         } catch (SignatureException | InvalidKeyException malformed) {
             return false;

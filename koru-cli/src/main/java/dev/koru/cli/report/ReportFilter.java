@@ -1,10 +1,7 @@
 package dev.koru.cli.report;
 
 import dev.koru.api.client.KoruClient;
-import dev.koru.api.endpoint.Endpoint;
-import dev.koru.api.endpoint.ReportEndpoints;
 import dev.koru.api.report.HourlySum;
-import dev.koru.api.report.ReportPage;
 import dev.koru.api.report.ReportQuery;
 import dev.koru.api.report.StoredReport;
 import dev.koru.cli.common.ComponentOption;
@@ -12,10 +9,8 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -54,32 +49,15 @@ final class ReportFilter {
 
     /** Returns the matching reports, fetching each page when the stream reaches it. */
     Stream<List<StoredReport>> streamPages(KoruClient client, int pageSize) {
-        return streamPages(
-                        client,
-                        ReportEndpoints.QUERY_REPORTS,
-                        createQuery(pageSize),
-                        page -> Optional.ofNullable(page.nextCursor()))
-                .map(ReportPage::reports);
+        return client.reports().streamReportPages(createQuery(pageSize));
     }
 
     /** Returns the sums of the matching reports by cohort, model and hour. */
     Collection<HourlySum> sumReports(KoruClient client, Consumer<HourlySum> progressListener) {
         Map<HourlySum.Group, HourlySum> sums = new TreeMap<>(HourlySum.Group.ORDER);
-        streamPages(client, ReportEndpoints.SUM_REPORTS, createQuery(0), page -> Optional.ofNullable(page.nextCursor()))
-                .flatMap(page -> page.sums().stream())
+        client.reports()
+                .streamHourlySums(createQuery(0))
                 .forEach(progressListener.andThen(sum -> sums.merge(sum.group(), sum, HourlySum::addSum)));
         return sums.values();
-    }
-
-    private static <P> Stream<P> streamPages(
-            KoruClient client,
-            Endpoint<ReportQuery, P> endpoint,
-            ReportQuery query,
-            Function<P, Optional<String>> nextCursor) {
-        return Stream.iterate(
-                        Optional.of(client.call(endpoint, query)),
-                        Optional::isPresent,
-                        page -> page.flatMap(nextCursor).map(cursor -> client.call(endpoint, query.withCursor(cursor))))
-                .map(Optional::orElseThrow);
     }
 }

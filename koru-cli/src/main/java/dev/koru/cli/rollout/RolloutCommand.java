@@ -1,5 +1,7 @@
 package dev.koru.cli.rollout;
 
+import dev.koru.cli.summary.VerifyReportCommand;
+import dev.koru.cli.summary.WriteReportCommand;
 import picocli.CommandLine.Command;
 
 /** The {@code koru rollout} command group. */
@@ -14,6 +16,8 @@ import picocli.CommandLine.Command;
             WatchCommand.class,
             ExplainCommand.class,
             HistoryCommand.class,
+            WriteReportCommand.class,
+            VerifyReportCommand.class,
             PauseCommand.class,
             ResumeCommand.class,
             ApproveCommand.class,

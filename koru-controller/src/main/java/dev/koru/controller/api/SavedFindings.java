@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -57,6 +58,12 @@ final class SavedFindings {
                 })
                 .findFirst()
                 .orElse(decisions.get(decisions.size() - 1));
+        // The last stage has no controls, so a promotion saves no tests.
+        Optional<DecisionRecord> lastComparison = decisions.stream()
+                .filter(decision -> outcome.getKind() == Kind.PROMOTE
+                        && describer.describeDecision(outcome).isEmpty())
+                .filter(decision -> decision.getKind() == Kind.ADVANCE && decision.getGateEvidenceCount() > 0)
+                .reduce((earlier, later) -> later);
         return addAlarms(new Explanation(
                 rollout.getName(),
                 RolloutState.valueOf(rollout.getState().name()),
@@ -66,13 +73,18 @@ final class SavedFindings {
                     case ROLLED_BACK -> Explanation.Verdict.ROLL_BACK;
                     default -> Explanation.Verdict.HOLD;
                 },
-                decisions.stream()
-                        .filter(decision -> decision.getRevision() == outcome.getRevision()
-                                || (decision.getRevision() > outcome.getRevision() && decision.getKind() == Kind.PAGE))
-                        .map(SavedFindings::formatReason)
+                Stream.concat(
+                                decisions.stream()
+                                        .filter(decision -> decision.getRevision() == outcome.getRevision()
+                                                || (decision.getRevision() > outcome.getRevision()
+                                                        && decision.getKind() == Kind.PAGE))
+                                        .map(SavedFindings::formatReason),
+                                lastComparison.stream()
+                                        .map(decision -> "The tests are those at the end of stage "
+                                                + decision.getStageIndex() + "."))
                         .toList(),
                 null,
-                describer.describeDecision(outcome),
+                describer.describeDecision(lastComparison.orElse(outcome)),
                 List.of()));
     }
 

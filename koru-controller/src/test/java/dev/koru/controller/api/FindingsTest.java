@@ -48,6 +48,25 @@ class FindingsTest {
     }
 
     @Test
+    void certifiedTestsOfAPromotedRolloutOutlastItsWatch() {
+        cluster.startRelease();
+        cluster.awaitRelease(status -> status.state() == RolloutState.PROMOTED);
+        cluster.registerModel("v3", false);
+        cluster.startRollout(
+                RolloutSpec.of("next", "v3", List.of(ControllerCluster.FIRST_STAGE, ControllerCluster.LAST_STAGE), 1L));
+        cluster.awaitRelease(status -> status.watchedUntil() == null);
+
+        Explanation explanation = cluster.call(api -> api.rollouts().explainRollout("release"));
+
+        assertThat(explanation.reasons()).contains("The tests are those at the end of stage 1.");
+        assertThat(explanation.evidence())
+                .filteredOn(test -> test.rateRatioLimit() != null)
+                .allMatch(test -> Double.valueOf(1).equals(test.advanceEvidence()))
+                .extracting(Evidence::scope)
+                .contains(Evidence.Scope.FLEET);
+    }
+
+    @Test
     void suspicionOutlastsTheRollbackOfAnOperatorWhoActsOnIt() {
         cluster.startRelease();
         cluster.awaitRelease(status -> status.state() == RolloutState.PROMOTED);

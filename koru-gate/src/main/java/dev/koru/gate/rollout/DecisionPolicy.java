@@ -303,8 +303,7 @@ final class DecisionPolicy {
         }
         GateStep.Advance.Builder advance = GateStep.Advance.newBuilder().setStageIndex(stage.getIndex() + 1);
         if (stage.getIndex() >= 0) {
-            advance.addAllEvidence(
-                    new StageRows(context, evidence).listRows(new int[] {context.layout.getFleetScope()}, false));
+            advance.addAllEvidence(new StageRows(context, evidence).listSavedRows());
             detectorSet.learner.saveBaselines();
         }
         decision.getStep()

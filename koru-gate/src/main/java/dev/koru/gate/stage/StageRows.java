@@ -11,8 +11,10 @@ import dev.koru.gate.state.Experiment;
 import dev.koru.gate.state.RolloutContext;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.MetricDefinition;
+import dev.koru.protocol.wire.Scope;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The evidence rows of the current stage, with the progress of its tests. */
 public final class StageRows {
@@ -27,6 +29,20 @@ public final class StageRows {
         this.context = context;
         this.evidence = evidence;
         experiment = context.stage.getExperiment();
+    }
+
+    /** Returns the rows that an advance saves: the fleet's, and those of other scopes that have a limit. */
+    public List<Evidence> listSavedRows() {
+        int fleetScope = context.layout.getFleetScope();
+        int[] scopes = IntStream.concat(
+                        IntStream.of(fleetScope),
+                        context.stage.getRecord().getCertificationsList().stream()
+                                .mapToInt(test -> test.getScope()))
+                .distinct()
+                .toArray();
+        return listRows(scopes, false).stream()
+                .filter(row -> row.hasRatioLimit() || row.getScope().getKind() == Scope.Kind.KIND_FLEET)
+                .toList();
     }
 
     /** Returns the rows of pooled {@code scopes}. A dense metric has one only for the fleet, and only if canaries report it. */

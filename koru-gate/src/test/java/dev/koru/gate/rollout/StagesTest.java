@@ -34,6 +34,17 @@ class StagesTest {
     }
 
     @Test
+    void advanceSavesTheCertifiedTestsOfClasses() {
+        fleet.importHistory(age -> 1);
+        fleet.start(createSpec(0.5));
+        fleet.awaitPromotion(Duration.ofHours(4));
+        assertThat(fleet.steps.stream().flatMap(step -> step.getAdvance().getEvidenceList().stream()))
+                .filteredOn(row -> !row.getScope().getName().isEmpty())
+                .isNotEmpty()
+                .allMatch(row -> row.getRatioLimit() > 1 && row.getCertificationProgress() == 1);
+    }
+
+    @Test
     void nestsTheStagesAndDrawsTheStatedShares() {
         GateSpec.Builder spec = createSpec(0.05, 0.4, 0.75);
         fleet.start(spec.addStages(3, GateSpec.Stage.newBuilder().setFraction(1).setHoldback(true)));
