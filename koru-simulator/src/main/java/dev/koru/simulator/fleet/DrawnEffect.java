@@ -58,7 +58,7 @@ record DrawnEffect(Disturbance disturbance, List<Cohort> cohorts) {
             if (meanRate > 0) {
                 double ratio = Sampling.drawLogUniform(random, range.minFactor(), range.maxFactor());
                 Target target = new Target(scope, label, drawMetrics(model, range, cohorts, metric));
-                return new DrawnEffect(drawDisturbance(model, target, ratio, meanRate, random), cohorts);
+                return new DrawnEffect(drawDisturbance(model, range, target, ratio, meanRate, random), cohorts);
             }
         }
         throw new ScenarioException("evaluation.drawn_harm cannot occur, because the fleet has no incidents");
@@ -94,11 +94,11 @@ record DrawnEffect(Disturbance disturbance, List<Cohort> cohorts) {
      * robot's rates.
      */
     private static Disturbance drawDisturbance(
-            FleetModel model, Target target, double ratio, double meanRate, SplittableRandom random) {
+            FleetModel model, Evaluation.DrawnHarm range, Target target, double ratio, double meanRate, SplittableRandom random) {
         int stageCount = model.getScenario().countEvaluatedStages();
         double maxWatchOnset = MAX_WATCH_ONSET_SHARE
                 * (double) model.getScenario().evaluation().watchDuration().toSeconds();
-        int phase = findOutageDuration(model).isPresent() ? 7 : random.nextInt(8);
+        int phase = range.startsInWatch() ? 7 : random.nextInt(8);
         int stage = phase < 3 ? 1 : phase < 6 ? 1 + random.nextInt(Math.max(1, stageCount - 1)) : stageCount;
         long onsetSeconds = phase >= 3 && phase < 6 ? random.nextInt(MAX_STAGE_ONSET_SECONDS) : 0;
         if (phase == 7 && maxWatchOnset > MIN_WATCH_ONSET_SECONDS) {

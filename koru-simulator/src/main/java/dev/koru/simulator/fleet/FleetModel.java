@@ -33,7 +33,7 @@ public final class FleetModel {
     /** Null unless this is one component's part of a run. */
     private final @Nullable Selection selection;
 
-    private record Selection(int componentIndex, boolean hasDrawnHarm) {}
+    private record Selection(int componentIndex, int streamIndex, boolean hasDrawnHarm) {}
 
     /** What all runs of a fleet share. */
     private record Fleet(
@@ -55,7 +55,7 @@ public final class FleetModel {
 
     private FleetModel(FleetModel run, Selection selection) {
         fleet = run.fleet;
-        int index = selection.componentIndex();
+        int index = selection.streamIndex();
         runSeed = index == 0 ? run.runSeed : Sampling.deriveSeed(run.runSeed, "component", index);
         startSeconds = run.startSeconds;
         this.selection = selection;
@@ -86,11 +86,15 @@ public final class FleetModel {
         return new FleetModel(fleet, "trial", trialIndex, fleet.historySeconds());
     }
 
-    /** Returns this run for one component's rollout, with its own effects and random streams. One component has the drawn harm. */
+    /** Returns this run for one component's rollout, with its own effects and random streams. One component has the drawn harm,
+     * which is the same as in a run without the others. */
     public FleetModel selectComponent(int index) {
         int harmedIndex = Sampling.createRandom(runSeed, "harmed component", 0)
                 .nextInt(getScenario().listComponents().size());
-        return new FleetModel(this, new Selection(index, index == harmedIndex));
+        int streamIndex = getScenario().evaluation().drawnHarm() == null
+                ? index
+                : Math.floorMod(index - harmedIndex, getScenario().listComponents().size());
+        return new FleetModel(this, new Selection(index, streamIndex, index == harmedIndex));
     }
 
     /** Returns 0 unless a component is selected. */

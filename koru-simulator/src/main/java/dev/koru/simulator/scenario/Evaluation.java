@@ -63,6 +63,7 @@ public record Evaluation(
      * @param maxMetrics the maximum number of harmed metrics, or null for {@code minMetrics}
      * @param scopes the equally likely kinds of scope, or empty for all except labels
      * @param offlineFor if present, the harm starts in the watch, during an uplink outage of its sites that lasts this long
+     * @param inWatch whether the harm always starts in the watch
      */
     public record DrawnHarm(
             double minFactor,
@@ -70,7 +71,8 @@ public record Evaluation(
             @Nullable Integer minMetrics,
             @Nullable Integer maxMetrics,
             List<Scope> scopes,
-            @Nullable Duration offlineFor) {
+            @Nullable Duration offlineFor,
+            @Nullable Boolean inWatch) {
         private static final List<Scope> DEFAULT_SCOPES =
                 List.of(Scope.FLEET, Scope.SITE, Scope.HARDWARE_REVISION, Scope.TASK, Scope.COHORT);
 
@@ -84,6 +86,10 @@ public record Evaluation(
                     "max_metrics", requireNonNullElse(maxMetrics, minMetricCount), minMetricCount, Long.SIZE);
             Checks.requireRange("min_factor", minFactor, 1.01, 1_000);
             Checks.requireRange("max_factor", maxFactor, minFactor, 1_000);
+        }
+
+        public boolean startsInWatch() {
+            return offlineFor != null || Boolean.TRUE.equals(inWatch);
         }
 
         public int resolveMinMetricCount() {

@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
         name = "gate",
         description = "Run the health gate offline, on simulated or recorded reports.",
-        subcommands = {EvaluateCommand.class, CompareCommand.class, ReplayCommand.class})
+        subcommands = {EvaluateCommand.class, CompareCommand.class, ComponentsCommand.class, ReplayCommand.class})
 public final class GateCommand {}
