@@ -1,6 +1,7 @@
 package dev.koru.controller.gate;
 
 import dev.koru.count.ComponentCounts;
+import dev.koru.gate.state.ConcurrentRollouts;
 import dev.koru.runtime.Environment;
 import java.util.random.RandomGenerator;
 
@@ -12,4 +13,5 @@ record GateInputs(
         GateClock clock,
         RandomGenerator random,
         ComponentCounts counts,
+        ConcurrentRollouts rollouts,
         PartitionTracker partitions) {}

@@ -15,6 +15,7 @@ import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.count.ComponentCounts;
 import dev.koru.count.proto.CountUpdate;
+import dev.koru.gate.state.ConcurrentRollouts;
 import dev.koru.protocol.wire.CounterBatch;
 import dev.koru.protocol.wire.CounterReceipt;
 import dev.koru.protocol.wire.NodeHeartbeat;
@@ -76,6 +77,7 @@ public final class GateRunner {
                 new GateClock(environment, gateLoop),
                 environment.createRandom(),
                 new ComponentCounts(),
+                new ConcurrentRollouts(),
                 new PartitionTracker(gateLoop));
         counterReceiver = new CounterReceiver(inputs, gateLoop);
         readPartitions = new ReadPartitions(gateLoop);
@@ -260,6 +262,7 @@ public final class GateRunner {
         if (correctionMillis != 0) {
             inputs.counts().forEach(counts -> counts.shiftClock(correctionMillis));
             closeGates();
+            inputs.rollouts().removeClosedGates();
         }
         return correctionMillis != 0;
     }

@@ -131,6 +131,7 @@ final class RolloutGate implements AutoCloseable {
 
     GateStep drawFirstStage() {
         gate = createGate();
+        gate.joinRollouts(inputs.rollouts().createCopy(), rollout.getModel().getComponent());
         return gate.forceAdvance(
                 inputs.clock().getTimeMillis(), getConditions(), inputs.random().nextLong());
     }
@@ -143,6 +144,7 @@ final class RolloutGate implements AutoCloseable {
                     return Optional.empty();
                 }
                 gate = createGate();
+                gate.joinRollouts(inputs.rollouts(), rollout.getModel().getComponent());
                 restoreGate(gate, SavedRollouts.describeRollout(state, rollout));
             }
             updateHolds(gate);

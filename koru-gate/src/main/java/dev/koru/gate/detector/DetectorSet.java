@@ -99,6 +99,7 @@ public final class DetectorSet implements CountListener {
                 denseDetectors);
         windowNumber = context.getTimeMillis() / CusumDetector.WINDOW_MILLIS;
         context.assignments.setListener(cohort -> {
+            context.blame.updateCohort(cohort);
             context.switchTimer.updateCohort(cohort);
             posteriorDetector.markChanged(cohort);
             cusumDetector.updateCohort(cohort);

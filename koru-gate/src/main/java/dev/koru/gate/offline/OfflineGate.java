@@ -14,6 +14,7 @@ import dev.koru.gate.proto.SiteBaselines;
 import dev.koru.gate.rollout.Explanation;
 import dev.koru.gate.rollout.Gate;
 import dev.koru.gate.state.CohortHold;
+import dev.koru.gate.state.ConcurrentRollouts;
 import dev.koru.gate.state.Conditions;
 import dev.koru.gate.state.SavedRollout;
 import dev.koru.protocol.wire.CriticalMetric;
@@ -52,6 +53,8 @@ public final class OfflineGate {
     private RandomGenerator random = new SplittableRandom(0);
     private List<CohortHold> holds = List.of();
     private List<Integer> dismissedCohortIds = List.of();
+    private ConcurrentRollouts concurrentRollouts = new ConcurrentRollouts();
+    private String component = "";
     private long publishedVersion;
 
     /**
@@ -179,7 +182,7 @@ public final class OfflineGate {
     /** Replaces the gate by one that has only the saved state, as after a restart of all controllers. */
     public void failOver() {
         getGate().close();
-        gate = new Gate(rollout.getPlan(), counts, counts.getTimeMillis());
+        createGate(rollout.getPlan());
         restoreGate();
     }
 
@@ -207,6 +210,12 @@ public final class OfflineGate {
     public void setDismissedCohorts(List<Integer> cohortIds) {
         dismissedCohortIds = List.copyOf(cohortIds);
         getGate().setDismissedCohorts(dismissedCohortIds);
+    }
+
+    /** See {@link Gate#joinRollouts}. Call it before the rollout's start. */
+    public void joinRollouts(ConcurrentRollouts rollouts, String newComponent) {
+        concurrentRollouts = rollouts;
+        component = newComponent;
     }
 
     /** See {@link Gate#recordForeignRollback}. It does nothing before the rollout's start. */
@@ -295,9 +304,14 @@ public final class OfflineGate {
         publishCounts(counts.getTimeMillis());
         rollout.beginRollout(plan, saved);
         random = new SplittableRandom(plan.getSeed()).split();
-        gate = new Gate(plan, counts, counts.getTimeMillis());
+        createGate(plan);
         acknowledgeRollbacks();
         restoreGate();
+    }
+
+    private void createGate(GatePlan plan) {
+        gate = new Gate(plan, counts, counts.getTimeMillis());
+        gate.joinRollouts(concurrentRollouts, component);
     }
 
     private void saveStep(GateStep step) {

@@ -6,6 +6,7 @@ import dev.koru.gate.detector.incident.CusumDetector;
 import dev.koru.gate.explanation.EvidenceBuilder;
 import dev.koru.gate.proto.StageRecord;
 import dev.koru.gate.scheduler.AnomalyFilter;
+import dev.koru.gate.scheduler.BlameResponse;
 import dev.koru.gate.scheduler.CanaryConfirmation;
 import dev.koru.gate.scheduler.ExperimentScheduler;
 import dev.koru.gate.scheduler.FloodReversal;
@@ -53,6 +54,7 @@ final class DecisionPolicy {
     private final AnomalyFilter anomalyFilter;
     private final GrossHarmConfirmation grossHarm;
     private final CanaryConfirmation canaryHarm;
+    private final BlameResponse blame;
     private final LateHarmResponse lateHarm;
     private final HoldResponse holdResponse;
     private final Stages stages;
@@ -73,6 +75,7 @@ final class DecisionPolicy {
         anomalyFilter = new AnomalyFilter(context, detectorSet.posteriorDetector);
         grossHarm = new GrossHarmConfirmation(context, scheduler, evidence);
         canaryHarm = new CanaryConfirmation(context, scheduler, evidence);
+        blame = new BlameResponse(context, scheduler);
         lateHarm = new LateHarmResponse(context, detectorSet.lateHarmDetector, scheduler);
         stages = new Stages(context, scheduler);
         holdResponse = new HoldResponse(context, scheduler);
@@ -86,6 +89,7 @@ final class DecisionPolicy {
     /** Must be called after the assignments and the probes have been restored. */
     void restore(Set<String> changedKeys) {
         holdResponse.restore(changedKeys);
+        blame.restore();
         grossHarm.restore();
         canaryHarm.restore();
         anomalyFilter.restore(changedKeys);
@@ -142,7 +146,7 @@ final class DecisionPolicy {
                         GateStep.Rollback.newBuilder().setEvidence(found).build())));
         List<Finding> findings = new ArrayList<>(grossHarm.listBlockedFindings());
         findings.addAll(canaryHarm.listBlockedFindings());
-        findings.addAll(context.findings.listFindings(sinceMillis));
+        findings.addAll(blame.selectRollbacks(context.findings.listFindings(sinceMillis)));
         for (Finding finding : findings) {
             if (!finding.isAnomaly()
                     && context.streamEligible(finding.scope()).findAny().isPresent()) {
@@ -197,14 +201,15 @@ final class DecisionPolicy {
         grossHarm.runDueChecks(decision);
         canaryHarm.runDueChecks(decision);
         List<Finding> findings = context.findings.takeFindings(finding -> !FloodReversal.awaitsEvents(context, finding)
-                && !context.foreignHarm.isUndecided(finding, context.getTimeMillis()));
+                && !context.foreignHarm.isUndecided(finding, context.getTimeMillis())
+ && !blame.blamesOther(finding));
         if (!findings.isEmpty() || anomalyFilter.hasDeferrals()) {
             findings.stream()
                     .filter(finding ->
                             !finding.isAnomaly() && !context.foreignHarm.isExplained(finding, context.getTimeMillis()))
                     .sorted(Comparator.comparingInt(Finding::scope).reversed())
                     .forEach(finding -> {
-                        if (!grossHarm.deferFinding(finding, decision) && !canaryHarm.deferFinding(finding, decision)) {
+                        if (!blame.deferFinding(finding, decision) && !grossHarm.deferFinding(finding, decision) && !canaryHarm.deferFinding(finding, decision)) {
                             decision.actOnFinding(finding);
                         }
                     });

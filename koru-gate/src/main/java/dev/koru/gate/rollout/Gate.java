@@ -12,6 +12,7 @@ import dev.koru.gate.scheduler.Probe;
 import dev.koru.gate.site.SiteBaselinesBuilder;
 import dev.koru.gate.stage.StageRows;
 import dev.koru.gate.state.CohortHold;
+import dev.koru.gate.state.ConcurrentRollouts;
 import dev.koru.gate.state.Conditions;
 import dev.koru.gate.state.Records;
 import dev.koru.gate.state.RolloutContext;
@@ -110,6 +111,11 @@ public final class Gate implements AutoCloseable {
     /** Replaces the cohorts in which an operator has released every hold. The probes of those holds return them to the candidate. */
     public void setDismissedCohorts(List<Integer> cohortIds) {
         context.robotHolds.setDismissedCohorts(cohortIds);
+    }
+
+    /** Shares the assignments with the gates of the other components, until {@link #close}. All must use one clock and one thread. */
+    public void joinRollouts(ConcurrentRollouts rollouts, String component) {
+        context.blame.joinRollouts(rollouts, component);
     }
 
     /** Tells the gate that a candidate of another component has just been rolled back, and so may explain the recent events. */
@@ -232,6 +238,7 @@ public final class Gate implements AutoCloseable {
     /** Unsubscribes from the counts. */
     @Override
     public void close() {
+        context.blame.leaveRollouts();
         context.layout
                 .streamCohorts()
                 .forEach(cohort -> context.observations.getCohort(cohort).unsubscribe(detectorSet));

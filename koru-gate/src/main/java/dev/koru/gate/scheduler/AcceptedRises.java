@@ -43,6 +43,10 @@ final class AcceptedRises {
         double millis = isWide(context.layout, scope)
                 ? (double) WIDE_WAIT_MILLIS * Math.pow(WAIT_GROWTH, count)
                 : count == 0 ? 0 : (double) LOCAL_WAIT_MILLIS * Math.pow(WAIT_GROWTH, count - 1);
+        // The gate of another component needs time to withdraw a candidate that may be the cause.
+        if (context.streamEligible(scope).anyMatch(cohort -> context.blame.hasOtherCandidate(cohort, 1))) {
+            millis = Math.max(millis, (double) LOCAL_WAIT_MILLIS);
+        }
         return Math.round(Math.min((double) MAX_WAIT_MILLIS, millis));
     }
 

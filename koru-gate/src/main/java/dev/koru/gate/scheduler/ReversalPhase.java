@@ -34,7 +34,9 @@ final class ReversalPhase {
         if (state.hasSurge() && cohorts.length > 0) {
             return advanceSurge(cohorts, decision);
         }
-        if (cohorts.length == 0 || !Arrays.stream(cohorts).allMatch(decision::canRedraw)) {
+        // A reversal's switches are not random, so it cannot tell them from those of another component.
+        if (cohorts.length == 0 || !Arrays.stream(cohorts).allMatch(decision::canRedraw)
+                || Arrays.stream(cohorts).anyMatch(cohort -> context.blame.hasOtherSwitch(cohort, state.getStartMillis() - START_DELAY_MILLIS))) {
             return false;
         }
         FloodReversal flood = FloodReversal.findRunning(context, state, cohorts).orElse(null);

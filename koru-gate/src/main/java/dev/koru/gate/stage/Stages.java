@@ -27,6 +27,9 @@ public final class Stages {
     /** The first stage draws from this share of each task's cohorts, those with the most events per robot. */
     private static final double FIRST_STAGE_POOL_SHARE = 0.75;
 
+    /** First stages of up to this share avoid each other's canaries. A wider one would be a large part of the other's controls. */
+    private static final double MAX_AVOIDING_SHARE = 1.0 / 16;
+
     /** Looks have windows up to this length even in a short stage, because an operator may keep it for longer. */
     private static final long MIN_LONGEST_WINDOW_MILLIS = 600_000;
 
@@ -230,6 +233,10 @@ public final class Stages {
                 candidates,
                 cohort -> context.observations.getWorkingCount(cohort) > 0,
                 Math.min(missingCount, candidates.length / 8));
+        if (stageIndex == 0 && missingCount <= MAX_AVOIDING_SHARE * layout.getCohortCount()) {
+            candidates = narrowCandidates(
+                    candidates, cohort -> !context.blame.hasOtherCandidate(cohort, MAX_AVOIDING_SHARE), missingCount);
+        }
         if (stageIndex == 0 && schedule.isLargeFleet()) {
             candidates = narrowCandidates(candidates, selectBusiestCohorts(candidates, random)::get, missingCount);
         }

@@ -43,6 +43,7 @@ public final class RolloutContext {
     public final FindingQueue findings;
     public final RobotHolds robotHolds;
     public final ForeignHarm foreignHarm;
+    public final Blame blame;
 
     /** By cohort, its latest probe. */
     private final @Nullable ProbeView[] probesByCohort;
@@ -69,6 +70,7 @@ public final class RolloutContext {
         findings = new FindingQueue(observations);
         robotHolds = new RobotHolds(layout);
         probesByCohort = new ProbeView[layout.getCohortCount()];
+        blame = new Blame(this, layout);
     }
 
     public void setProbe(int cohort, ProbeView probe) {

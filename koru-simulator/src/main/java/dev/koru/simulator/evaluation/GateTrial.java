@@ -1,11 +1,13 @@
 package dev.koru.simulator.evaluation;
 
 import dev.koru.gate.offline.OfflineGate;
+import dev.koru.gate.state.ConcurrentRollouts;
 import dev.koru.simulator.fleet.FleetModel;
 import dev.koru.simulator.fleet.HealthSink;
 import dev.koru.simulator.fleet.ReportFeed;
 import dev.koru.simulator.scenario.Scenario;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -21,6 +23,7 @@ public final class GateTrial {
 
     private final Scenario scenario;
     private final ReportFeed feed;
+    private final int cohortCount;
     private final List<RolloutTrial> rollouts = new ArrayList<>();
     private final List<TrialResult.Rollback> rollbacks = new ArrayList<>();
     private final StringBuilder decisionLog = new StringBuilder();
@@ -28,6 +31,7 @@ public final class GateTrial {
     GateTrial(TrialSetup setup, Function<OfflineGate, HealthSink> sinkFactory) {
         FleetModel model = setup.model();
         scenario = model.getScenario();
+        cohortCount = model.getLayout().getCohorts().size();
         long startMillis = model.getHistorySeconds() / SUM_INTERVAL_SECONDS * SUM_INTERVAL_SECONDS * 1_000;
         List<OfflineGate> gates = scenario.listComponents().stream()
                 .map(component -> GateInputs.createGate(model, startMillis))
@@ -39,7 +43,9 @@ public final class GateTrial {
                 SUM_INTERVAL_SECONDS,
                 gates.stream().map(sinkFactory).toList());
         feed = feeds.get(0);
+        ConcurrentRollouts concurrentRollouts = new ConcurrentRollouts();
         for (int index = 0; index < gates.size(); index++) {
+            gates.get(index).joinRollouts(concurrentRollouts, scenario.listComponents().get(index).name());
             rollouts.add(new RolloutTrial(model.selectComponent(index), gates.get(index), feeds.get(index), this));
         }
         while (feed.getElapsedSeconds() < scenario.evaluation().warmUp().toSeconds()) {
@@ -79,7 +85,7 @@ public final class GateTrial {
                 rollouts.stream().allMatch(RolloutTrial::isPromoted),
                 measured.getStages().getPassSeconds(),
                 measured.getStages().getFullExposureSeconds(),
-                measured.getHarm(),
+                hasJointHarm() ? describeJointHarm(measured.getHarm(), harmed) : measured.getHarm(),
                 measured.createCosts(),
                 !harmed.isEmpty()
                         && rollouts.stream().anyMatch(rollout -> !harmed.contains(rollout) && rollout.hasRollback()));
@@ -124,6 +130,17 @@ public final class GateTrial {
                 Comparator.comparing(TrialResult.Harm::escaped)
                         .thenComparingDouble(TrialResult.Harm::detectionSeconds));
         return hasJointHarm() ? bestFirst : bestFirst.reversed();
+    }
+
+    /** Joint harm has escaped only in a cohort that still has both candidates. */
+    private TrialResult.@Nullable Harm describeJointHarm(TrialResult.@Nullable Harm harm, List<RolloutTrial> harmed) {
+        BitSet cohorts = new BitSet();
+        cohorts.set(0, cohortCount);
+        harmed.forEach(rollout -> rollout.retainHarmedCohorts(cohorts));
+        return harm == null
+                ? null
+                : new TrialResult.Harm(
+                        harm.detectionSeconds(), harm.cutSeconds(), harm.revertSeconds(), harm.excessIncidents(), harm.escaped() && !cohorts.isEmpty());
     }
 
     private boolean hasJointHarm() {

@@ -73,6 +73,10 @@ final class HarmTracker {
         return unexposedSeconds < NEVER && !cohorts.intersects(candidateCohorts);
     }
 
+    void retainHarmedCohorts(BitSet cohortIndexes) {
+        cohortIndexes.and(cohorts);
+    }
+
     boolean isCoveredBy(BitSet revertedCohorts) {
         return cohorts.stream().allMatch(revertedCohorts::get);
     }

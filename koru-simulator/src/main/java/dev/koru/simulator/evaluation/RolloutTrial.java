@@ -105,6 +105,12 @@ final class RolloutTrial {
         gate.recordForeignRollback();
     }
 
+    /** Removes from {@code cohortIndexes} those that this candidate does not harm, or has left for good. */
+    void retainHarmedCohorts(BitSet cohortIndexes) {
+        cohortIndexes.and(candidateCohorts);
+        harm.retainHarmedCohorts(cohortIndexes);
+    }
+
     boolean isPromoted() {
         return promoted;
     }

@@ -2,7 +2,6 @@ package dev.koru.simulator.evaluation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.simulator.scenario.Scenario;
 import dev.koru.simulator.scenario.ScenarioLoader;
@@ -10,8 +9,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ComponentTrialTest {
     private static final String FLEET = """
@@ -71,11 +70,47 @@ class ComponentTrialTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void harmlessComponentOutlastsTwoHarmfulOnes() {
         List<TrialResult> results = runTwoHarmfulComponents("added_per_hour: 1200");
 
-        assertAll(() -> assertThat(results).noneMatch(TrialResult::wrongComponent));
+        assertThat(results).noneMatch(TrialResult::wrongComponent);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"added_per_hour: 3600", "kind: freeze"})
+    void onlyTheHarmfulOneOfThreeWatchedModelsIsRolledBack(String effect) {
+        List<TrialResult> results = runScenario(
+                "watch-flood",
+                5,
+                List.of("evaluation.watch_duration=1h", "effects=[{component: grasping, stage: 2, onset: 10m, " + effect + "}]"));
+
+        assertThat(results)
+                .allSatisfy(result -> assertThat(result.rollbacks())
+                        .extracting(TrialResult.Rollback::component)
+                        .containsOnly("grasping"));
+    }
+
+    @Test
+    void drawnHarmIsTheSameWithoutTheOtherComponents() {
+        String scenario = """
+                fleet: {robots: 100, sites: 4}
+                history: {duration: 0s}
+                rollout: {allow_unwatched: true, stages: [{percent: 100}]}
+                evaluation: {warm_up: 1m, drawn_harm: {min_factor: 3, max_factor: 10}}
+                """;
+        TrialRunner runner = new TrialRunner(1, 6, 6, () -> {});
+        List<List<List<String>>> effects = runner.runTrials(
+                List.of(
+                        ScenarioLoader.parse(scenario),
+                        ScenarioLoader.parse(scenario + "components: [{name: a}, {name: b}, {name: c}]")),
+                setup -> GateTrial.startTrial(setup)
+                        .getDecisionLog()
+                        .lines()
+                        .filter(line -> line.contains("effect "))
+                        .map(line -> line.substring(line.indexOf("effect ")))
+                        .toList());
+
+        assertThat(effects.get(1)).noneMatch(List::isEmpty).isEqualTo(effects.get(0));
     }
 
     @Test
@@ -100,8 +135,12 @@ class ComponentTrialTest {
     }
 
     private static List<TrialResult> runSmallFleet(List<String> overrides) {
-        Scenario scenario = ScenarioLoader.load(Path.of("../scenarios/gate/components/small-fleet.yaml"), overrides);
-        return new TrialRunner(1, 40, 1, () -> {})
+        return runScenario("small-fleet", 40, overrides);
+    }
+
+    private static List<TrialResult> runScenario(String name, int trialCount, List<String> overrides) {
+        Scenario scenario = ScenarioLoader.load(Path.of("../scenarios/gate/components/" + name + ".yaml"), overrides);
+        return new TrialRunner(1, trialCount, 1, () -> {})
                 .runTrials(List.of(scenario), GateTrial::runTrial)
                 .get(0);
     }

@@ -41,6 +41,9 @@ public final class FloodRule implements Detector {
 
     private static final int MIN_ROBOT_COUNT = 2;
     private static final int MIN_ROLLBACK_SITE_COUNT = 4;
+
+    /** A candidate that more of its rollout's cohorts run is on the canaries and the controls alike. */
+    private static final double MAX_CANARY_SHARE = 0.75;
     private static final double OVERWHELMING_SHARE = 0.9;
 
     /** Faulty robots flood while idle too, so between shifts they outnumber those that work. They are a smaller share than this. */
@@ -167,7 +170,8 @@ public final class FloodRule implements Detector {
         if (oldModelCount > 0
                 && oldModelCount <= MAX_OBSTRUCTED_ROBOT_COUNT
                 && 3 * oldModelCount >= 2 * context.observations.getWorkingCount(cohort)
-                && context.assignments.isControl(cohort)) {
+                && isControl(cohort)
+                && !context.blame.hasOtherSwitch(cohort, context.getTimeMillis() - MIN_DURATION_MILLIS)) {
             obstructedCohorts.computeIfAbsent(metric, key -> new BitSet()).set(cohort);
         }
         if (!floods.containsKey(test) && isFlooded(cohort, metric)) {
@@ -357,7 +361,12 @@ public final class FloodRule implements Detector {
     }
 
     private IntStream streamControls(int scope) {
-        return Arrays.stream(layout.getMembers(scope)).filter(context.assignments::isControl);
+        return Arrays.stream(layout.getMembers(scope)).filter(this::isControl);
+    }
+
+    /** The canaries of other components are none, because their flood would excuse this candidate's. */
+    private boolean isControl(int cohort) {
+        return context.assignments.isControl(cohort) && !context.blame.hasOtherCandidate(cohort, MAX_CANARY_SHARE);
     }
 
     private int countFloodingRobots(int cohort, int metric, boolean candidate) {
