@@ -202,14 +202,16 @@ final class DecisionPolicy {
         canaryHarm.runDueChecks(decision);
         List<Finding> findings = context.findings.takeFindings(finding -> !FloodReversal.awaitsEvents(context, finding)
                 && !context.foreignHarm.isUndecided(finding, context.getTimeMillis())
- && !blame.blamesOther(finding));
+                && !blame.blamesOther(finding));
         if (!findings.isEmpty() || anomalyFilter.hasDeferrals()) {
             findings.stream()
                     .filter(finding ->
                             !finding.isAnomaly() && !context.foreignHarm.isExplained(finding, context.getTimeMillis()))
                     .sorted(Comparator.comparingInt(Finding::scope).reversed())
                     .forEach(finding -> {
-                        if (!blame.deferFinding(finding, decision) && !grossHarm.deferFinding(finding, decision) && !canaryHarm.deferFinding(finding, decision)) {
+                        if (!blame.deferFinding(finding, decision)
+                                && !grossHarm.deferFinding(finding, decision)
+                                && !canaryHarm.deferFinding(finding, decision)) {
                             decision.actOnFinding(finding);
                         }
                     });

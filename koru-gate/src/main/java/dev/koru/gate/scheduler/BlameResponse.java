@@ -20,8 +20,12 @@ import java.util.Set;
  * If the cause is unknown, a rule that compares counts starts a probe instead of a rollback. Every suspected gate does so, and each then draws its own returns.
  */
 public final class BlameResponse {
-    private static final Set<Evidence.Rule> COUNTING_RULES =
-            Set.of(Evidence.Rule.RULE_RATE, Evidence.Rule.RULE_COHORT, Evidence.Rule.RULE_GROSS_HARM, Evidence.Rule.RULE_SILENCE, Evidence.Rule.RULE_CRASH);
+    private static final Set<Evidence.Rule> COUNTING_RULES = Set.of(
+            Evidence.Rule.RULE_RATE,
+            Evidence.Rule.RULE_COHORT,
+            Evidence.Rule.RULE_GROSS_HARM,
+            Evidence.Rule.RULE_SILENCE,
+            Evidence.Rule.RULE_CRASH);
 
     /** Longer than an election. If no probe has been saved by then, every suspected component is rolled back. */
     private static final long PROBE_TIMEOUT_MILLIS = 10_000;
@@ -57,7 +61,9 @@ public final class BlameResponse {
         if (attribution.cause() == Blame.Cause.OWN) {
             return false;
         }
-        int[] exposed = context.streamEligible(finding.scope()).filter(context.assignments::isOnCandidate).toArray();
+        int[] exposed = context.streamEligible(finding.scope())
+                .filter(context.assignments::isOnCandidate)
+                .toArray();
         scheduler.startProbes(List.of(createAnomaly(finding, attribution, exposed)), decision);
         if (!isWithdrawn(finding)) {
             return false;
@@ -78,7 +84,9 @@ public final class BlameResponse {
     public List<Finding> selectRollbacks(List<Finding> findings) {
         List<Finding> selected = new ArrayList<>();
         for (Finding finding : findings) {
-            Blame.Cause cause = finding.isAnomaly() || !isAttributable(finding) ? Blame.Cause.OWN : attributeFinding(finding).cause();
+            Blame.Cause cause = finding.isAnomaly() || !isAttributable(finding)
+                    ? Blame.Cause.OWN
+                    : attributeFinding(finding).cause();
             if (cause == Blame.Cause.OWN) {
                 selected.add(finding);
             } else if (cause == Blame.Cause.UNKNOWN && !isWithdrawn(finding)) {
@@ -102,7 +110,14 @@ public final class BlameResponse {
         }
         long nowMillis = context.getTimeMillis();
         return !context.layout.isAvailability(finding.metric())
-                        && FloodCounts.readCounts(context, finding.metric(), exposedCohorts, true, nowMillis - FloodReversal.LOOKBACK_MILLIS, nowMillis).isOverwhelming()
+                        && FloodCounts.readCounts(
+                                        context,
+                                        finding.metric(),
+                                        exposedCohorts,
+                                        true,
+                                        nowMillis - FloodReversal.LOOKBACK_MILLIS,
+                                        nowMillis)
+                                .isOverwhelming()
                 ? Finding.ofFlood(finding.scope(), finding.metric(), RiseAttribution.OVERWHELMING_RATIO, 1)
                 : Finding.ofAnomaly(finding.scope(), finding.metric(), observedCount, expectedCount);
     }
@@ -122,7 +137,7 @@ public final class BlameResponse {
                 && !finding.concernsHolds()
                 && !context.layout.isDense(finding.metric())
                 && context.layout.getMetricId(finding.metric()) != BuiltInMetrics.CRASH
- && !(finding.isAnomaly() && context.layout.isAvailability(finding.metric()))
+                && !(finding.isAnomaly() && context.layout.isAvailability(finding.metric()))
                 && context.blame.hasOtherComponents();
     }
 
@@ -132,6 +147,7 @@ public final class BlameResponse {
             attributions.clear();
         }
         return attributions.computeIfAbsent(
-                List.of(finding.scope(), finding.metric()), key -> context.blame.attributeEvents(finding.scope(), finding.metric()));
+                List.of(finding.scope(), finding.metric()),
+                key -> context.blame.attributeEvents(finding.scope(), finding.metric()));
     }
 }

@@ -35,8 +35,11 @@ final class ReversalPhase {
             return advanceSurge(cohorts, decision);
         }
         // A reversal's switches are not random, so it cannot tell them from those of another component.
-        if (cohorts.length == 0 || !Arrays.stream(cohorts).allMatch(decision::canRedraw)
-                || Arrays.stream(cohorts).anyMatch(cohort -> context.blame.hasOtherSwitch(cohort, state.getStartMillis() - START_DELAY_MILLIS))) {
+        if (cohorts.length == 0
+                || !Arrays.stream(cohorts).allMatch(decision::canRedraw)
+                || Arrays.stream(cohorts)
+                        .anyMatch(cohort ->
+                                context.blame.hasOtherSwitch(cohort, state.getStartMillis() - START_DELAY_MILLIS))) {
             return false;
         }
         FloodReversal flood = FloodReversal.findRunning(context, state, cohorts).orElse(null);

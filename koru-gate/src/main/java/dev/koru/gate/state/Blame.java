@@ -81,13 +81,15 @@ public final class Blame {
 
     /** Returns whether another component has switched {@code cohort} since {@code sinceMillis}. */
     public boolean hasOtherSwitch(int cohort, long sinceMillis) {
-        return rollouts.hasOtherExposure(component, other -> other.getSwitchMillis(layout.getCohortId(cohort)) >= sinceMillis);
+        return rollouts.hasOtherExposure(
+                component, other -> other.getSwitchMillis(layout.getCohortId(cohort)) >= sinceMillis);
     }
 
     /** Returns whether {@code cohort} is assigned another component's candidate that at most {@code maxShare} of its rollout's cohorts have. */
     public boolean hasOtherCandidate(int cohort, double maxShare) {
         return rollouts.hasOtherExposure(
-                component, other -> other.isAssigned(layout.getCohortId(cohort)) && other.getAssignedShare() <= maxShare);
+                component,
+                other -> other.isAssigned(layout.getCohortId(cohort)) && other.getAssignedShare() <= maxShare);
     }
 
     /** Attributes the latest events of the incident {@code metric} in {@code scope}. */
@@ -105,7 +107,8 @@ public final class Blame {
             double[][] counts = readCounts(cohorts, metric, startMillis);
             long sinceMillis = startMillis - SWITCH_MILLIS;
             for (int index = 0; index < evidence.length; index++) {
-                evidence[index] = Math.max(evidence[index], computeEvidence(candidates, index, cohorts, counts, sinceMillis));
+                evidence[index] =
+                        Math.max(evidence[index], computeEvidence(candidates, index, cohorts, counts, sinceMillis));
             }
             double[] own = new double[2];
             for (int row = 0; row < cohorts.length; row++) {
@@ -113,7 +116,9 @@ public final class Blame {
                 if (exposure.wasAssignedSince(cohortId, sinceMillis)) {
                     own[0] += counts[row][0];
                     own[1] += counts[row][1];
-                    overlaps |= candidates.stream().skip(1).anyMatch(other -> other.wasAssignedSince(cohortId, sinceMillis));
+                    overlaps |= candidates.stream()
+                            .skip(1)
+                            .anyMatch(other -> other.wasAssignedSince(cohortId, sinceMillis));
                 }
             }
             if (Finding.computeStrength(own[0], own[1]) > Finding.computeStrength(clearest[0], clearest[1])) {
@@ -121,7 +126,12 @@ public final class Blame {
             }
         }
         Cause cause = Cause.UNKNOWN;
-        if (!overlaps || evidence[0] >= Math.min(MIN_EVIDENCE, MIN_LEAD + Arrays.stream(evidence).skip(1).max().orElse(0)) || isNewest(candidates, 0, cohorts, riseMillis)) {
+        if (!overlaps
+                || evidence[0]
+                        >= Math.min(
+                                MIN_EVIDENCE,
+                                MIN_LEAD + Arrays.stream(evidence).skip(1).max().orElse(0))
+                || isNewest(candidates, 0, cohorts, riseMillis)) {
             cause = Cause.OWN;
         } else {
             for (int index = 1; index < evidence.length; index++) {
@@ -138,14 +148,17 @@ public final class Blame {
         int maxCount = MIN_WINDOW_EVENT_COUNT << (MAX_WINDOW_COUNT - 1);
         context.eventLog.visitEvents(
                 metric, context.getTimeMillis() - ConcurrentRollouts.LOOKBACK_MILLIS, (timeMillis, cohort, flags) -> {
-                    if ((flags & EventLog.ON_CANDIDATE) != 0 && times.size() < maxCount && layout.isMember(cohort, scope)) {
+                    if ((flags & EventLog.ON_CANDIDATE) != 0
+                            && times.size() < maxCount
+                            && layout.isMember(cohort, scope)) {
                         times.add(timeMillis);
                     }
                 });
         return LongStream.concat(
                         LongStream.of(context.getTimeMillis() - FLOOD_WINDOW_MILLIS),
                         IntStream.range(0, times.isEmpty() ? 0 : MAX_WINDOW_COUNT)
-                .mapToLong(window -> times.get(Math.min(times.size(), MIN_WINDOW_EVENT_COUNT << window) - 1) - 1000))
+                                .mapToLong(window ->
+                                        times.get(Math.min(times.size(), MIN_WINDOW_EVENT_COUNT << window) - 1) - 1000))
                 .distinct()
                 .toArray();
     }
@@ -169,13 +182,17 @@ public final class Blame {
         WorkLog.Interval interval = context.workLog.getInterval(startMillis);
         for (int row = 0; row < cohorts.length; row++) {
             if (rawCounts[row] > counts[row][0]) {
-                int floodingCount = context.observations.getCohort(cohorts[row]).countFloodingRobots(layout.getMetricId(metric));
+                int floodingCount =
+                        context.observations.getCohort(cohorts[row]).countFloodingRobots(layout.getMetricId(metric));
                 counts[row][0] = Math.max(counts[row][0], Math.min(rawCounts[row], floodingCount));
             }
             // Silent robots report no working time.
-            counts[row][1] = context.offsets.getRate(metric, cohorts[row]) * (layout.isAvailability(metric)
-                    ? layout.getRobotCount(cohorts[row]) * (double) (context.getTimeMillis() - startMillis) / 1000
-                    : interval.getWorkingSeconds(cohorts[row]));
+            counts[row][1] = context.offsets.getRate(metric, cohorts[row])
+                    * (layout.isAvailability(metric)
+                            ? layout.getRobotCount(cohorts[row])
+                                    * (double) (context.getTimeMillis() - startMillis)
+                                    / 1000
+                            : interval.getWorkingSeconds(cohorts[row]));
         }
         return counts;
     }
@@ -184,7 +201,8 @@ public final class Blame {
      * Returns the log likelihood ratio for harm of the candidate at {@code index}, from the differences within each stratum of cohorts that had
      * the same other candidates at the same times. Cohorts without another candidate are also compared with their baselines.
      */
-    private double computeEvidence(List<Exposure> candidates, int index, int[] cohorts, double[][] counts, long sinceMillis) {
+    private double computeEvidence(
+            List<Exposure> candidates, int index, int[] cohorts, double[][] counts, long sinceMillis) {
         // By stratum: the observed and the expected events with the candidate, and then without it.
         Map<Long, double[]> strata = new HashMap<>();
         double[] scopeSums = new double[4];
@@ -193,7 +211,8 @@ public final class Blame {
             long key = 0;
             for (int other = 0; other < candidates.size(); other++) {
                 if (other != index && candidates.get(other).wasAssignedSince(cohortId, sinceMillis)) {
-                    long switchMillis = Math.max(sinceMillis, candidates.get(other).getSwitchMillis(cohortId));
+                    long switchMillis =
+                            Math.max(sinceMillis, candidates.get(other).getSwitchMillis(cohortId));
                     key = 1_000_000_007L * (key + other + 1) + (switchMillis - sinceMillis) / SWITCH_MILLIS;
                 }
             }
@@ -214,8 +233,11 @@ public final class Blame {
                     : 0;
             double[] reference = sums[3] > 0 ? sums : scopeSums;
             double expectedCount = Math.max(
-                    sums[0] / MAX_BASELINE_RATIO, sums[1] * (reference[2] > reference[3] ? reference[2] / (reference[3] + 1e-9) : 1));
-            evidence += entry.getKey() == 0 ? Math.max(difference, Finding.computeStrength(sums[0], expectedCount)) : difference;
+                    sums[0] / MAX_BASELINE_RATIO,
+                    sums[1] * (reference[2] > reference[3] ? reference[2] / (reference[3] + 1e-9) : 1));
+            evidence += entry.getKey() == 0
+                    ? Math.max(difference, Finding.computeStrength(sums[0], expectedCount))
+                    : difference;
         }
         return evidence;
     }
@@ -232,12 +254,15 @@ public final class Blame {
             int cohortId = layout.getCohortId(cohort);
             for (int other = 0; other < candidates.size(); other++) {
                 if (candidates.get(other).wasAssignedSince(cohortId, sinceMillis)) {
-                    long millis = context.getTimeMillis() - candidates.get(other).getStartMillis(cohortId);
+                    long millis =
+                            context.getTimeMillis() - candidates.get(other).getStartMillis(cohortId);
                     ageMillis = other == index ? Math.max(ageMillis, millis) : ageMillis;
                     otherAgeMillis = other == index ? otherAgeMillis : Math.min(otherAgeMillis, millis);
                 }
             }
         }
-        return ageMillis >= 0 && ageMillis <= MAX_RECENT_MILLIS && otherAgeMillis >= MIN_AGE_RATIO * (ageMillis + SWITCH_MILLIS);
+        return ageMillis >= 0
+                && ageMillis <= MAX_RECENT_MILLIS
+                && otherAgeMillis >= MIN_AGE_RATIO * (ageMillis + SWITCH_MILLIS);
     }
 }

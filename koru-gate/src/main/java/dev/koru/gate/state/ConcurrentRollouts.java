@@ -32,8 +32,9 @@ public final class ConcurrentRollouts {
 
     void closeGate(Exposure exposure, long nowMillis) {
         exposure.endAllPeriods(nowMillis);
-        entries.replaceAll(entry ->
-                entry.exposure() == exposure ? new Entry(entry.component(), exposure, nowMillis + LOOKBACK_MILLIS) : entry);
+        entries.replaceAll(entry -> entry.exposure() == exposure
+                ? new Entry(entry.component(), exposure, nowMillis + LOOKBACK_MILLIS)
+                : entry);
         entries.removeIf(entry -> entry.expiryMillis() < nowMillis);
     }
 

@@ -14,7 +14,8 @@ final class Exposure {
     private int assignedCount;
 
     Exposure(Layout layout) {
-        startMillis = new long[layout.streamCohorts().map(layout::getCohortId).max().orElse(0) + 1];
+        startMillis =
+                new long[layout.streamCohorts().map(layout::getCohortId).max().orElse(0) + 1];
         endMillis = new long[startMillis.length];
         Arrays.fill(endMillis, NEVER);
         cohortCount = layout.getCohortCount();

@@ -382,8 +382,7 @@ public final class SeedRun {
                         DecisionLog.isRollback(decision) && decision.actor().equals(Decision.GATE_ACTOR))
                 .toList();
         gateRollbacks.stream()
-                .filter(decision ->
-                        !fleet.isBad(decision.modelDigest()) && !followsHarmOfOtherComponent(decision, decisions))
+                .filter(decision -> !fleet.isBad(decision.modelDigest()))
                 .forEach(decision -> failures.add("the gate rolled back a good model: " + decision));
         decisions.stream()
                 .filter(decision -> decision.kind() == DecisionKind.WATCH_END
@@ -407,17 +406,6 @@ public final class SeedRun {
                         .filter(decision -> decision.kind() == DecisionKind.PROBE_START)
                         .count(),
                 failures);
-    }
-
-    /** A gate does not yet know the rollouts of other components, and can take their harm for its own; see docs/known-issues.md. */
-    private boolean followsHarmOfOtherComponent(Decision rollback, List<Decision> decisions) {
-        Map<String, String> components = operator.getComponentsByDigest();
-        return decisions.stream()
-                .anyMatch(other -> other.kind() == DecisionKind.START
-                        && other.sequence() < rollback.sequence()
-                        && fleet.isBad(other.modelDigest())
-                        && !Objects.equals(
-                                components.get(other.modelDigest()), components.get(rollback.modelDigest())));
     }
 
     /** Returns the histories by display name. */

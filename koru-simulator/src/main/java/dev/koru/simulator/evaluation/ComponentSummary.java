@@ -30,21 +30,26 @@ public record ComponentSummary(
     /** Returns the components of {@code scenario} that an effect names, or the first if its harm is drawn. */
     public static List<Scenario.Component> listAffectedComponents(Scenario scenario) {
         Set<Integer> indexes = scenario.effects().stream()
-                .flatMap(effect -> Stream.of(effect.component(), effect.withComponent() == null ? effect.component() : effect.withComponent()))
+                .flatMap(effect -> Stream.of(
+                        effect.component(),
+                        effect.withComponent() == null ? effect.component() : effect.withComponent()))
                 .map(scenario::getComponentIndex)
                 .collect(Collectors.toSet());
         return scenario.listComponents().stream()
                 .filter(component -> {
                     int index = scenario.getComponentIndex(component.name());
-                    return indexes.contains(index) || (index == 0 && scenario.evaluation().drawnHarm() != null);
+                    return indexes.contains(index)
+                            || (index == 0 && scenario.evaluation().drawnHarm() != null);
                 })
                 .toList();
     }
 
     /** {@code aloneResults} is empty if the scenario has no effect. */
-    public static ComponentSummary summarizeTrials(String scenarioName, List<TrialResult> results, List<TrialResult> aloneResults) {
+    public static ComponentSummary summarizeTrials(
+            String scenarioName, List<TrialResult> results, List<TrialResult> aloneResults) {
         EvaluationSummary concurrent = EvaluationSummary.summarizeTrials(scenarioName, results);
-        EvaluationSummary alone = aloneResults.isEmpty() ? null : EvaluationSummary.summarizeTrials(scenarioName, aloneResults);
+        EvaluationSummary alone =
+                aloneResults.isEmpty() ? null : EvaluationSummary.summarizeTrials(scenarioName, aloneResults);
         Map<String, Integer> falseCounts = new TreeMap<>();
         results.stream()
                 .flatMap(result -> result.rollbacks().stream()

@@ -45,7 +45,10 @@ public final class GateTrial {
         feed = feeds.get(0);
         ConcurrentRollouts concurrentRollouts = new ConcurrentRollouts();
         for (int index = 0; index < gates.size(); index++) {
-            gates.get(index).joinRollouts(concurrentRollouts, scenario.listComponents().get(index).name());
+            gates.get(index)
+                    .joinRollouts(
+                            concurrentRollouts,
+                            scenario.listComponents().get(index).name());
             rollouts.add(new RolloutTrial(model.selectComponent(index), gates.get(index), feeds.get(index), this));
         }
         while (feed.getElapsedSeconds() < scenario.evaluation().warmUp().toSeconds()) {
@@ -140,7 +143,11 @@ public final class GateTrial {
         return harm == null
                 ? null
                 : new TrialResult.Harm(
-                        harm.detectionSeconds(), harm.cutSeconds(), harm.revertSeconds(), harm.excessIncidents(), harm.escaped() && !cohorts.isEmpty());
+                        harm.detectionSeconds(),
+                        harm.cutSeconds(),
+                        harm.revertSeconds(),
+                        harm.excessIncidents(),
+                        harm.escaped() && !cohorts.isEmpty());
     }
 
     private boolean hasJointHarm() {

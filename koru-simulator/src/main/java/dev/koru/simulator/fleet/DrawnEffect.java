@@ -94,7 +94,12 @@ record DrawnEffect(Disturbance disturbance, List<Cohort> cohorts) {
      * robot's rates.
      */
     private static Disturbance drawDisturbance(
-            FleetModel model, Evaluation.DrawnHarm range, Target target, double ratio, double meanRate, SplittableRandom random) {
+            FleetModel model,
+            Evaluation.DrawnHarm range,
+            Target target,
+            double ratio,
+            double meanRate,
+            SplittableRandom random) {
         int stageCount = model.getScenario().countEvaluatedStages();
         double maxWatchOnset = MAX_WATCH_ONSET_SHARE
                 * (double) model.getScenario().evaluation().watchDuration().toSeconds();

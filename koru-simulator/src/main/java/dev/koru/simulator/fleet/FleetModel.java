@@ -93,7 +93,8 @@ public final class FleetModel {
                 .nextInt(getScenario().listComponents().size());
         int streamIndex = getScenario().evaluation().drawnHarm() == null
                 ? index
-                : Math.floorMod(index - harmedIndex, getScenario().listComponents().size());
+                : Math.floorMod(
+                        index - harmedIndex, getScenario().listComponents().size());
         return new FleetModel(this, new Selection(index, streamIndex, index == harmedIndex));
     }
 

@@ -82,7 +82,9 @@ class ComponentTrialTest {
         List<TrialResult> results = runScenario(
                 "watch-flood",
                 5,
-                List.of("evaluation.watch_duration=1h", "effects=[{component: grasping, stage: 2, onset: 10m, " + effect + "}]"));
+                List.of(
+                        "evaluation.watch_duration=1h",
+                        "effects=[{component: grasping, stage: 2, onset: 10m, " + effect + "}]"));
 
         assertThat(results)
                 .allSatisfy(result -> assertThat(result.rollbacks())

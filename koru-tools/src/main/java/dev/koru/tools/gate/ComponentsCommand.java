@@ -26,7 +26,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "components",
-        description = "Measure how often concurrent rollouts blame the wrong component, and compare their excess incidents with those of the harmful rollout alone.")
+        description =
+                "Measure how often concurrent rollouts blame the wrong component, and compare their excess incidents with those of the harmful rollout alone.")
 final class ComponentsCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE", description = "Scenario file with at least two components.")
     Path file;
@@ -54,7 +55,8 @@ final class ComponentsCommand implements Callable<Integer> {
         Scenario scenario = ScenarioLoader.load(file, trials.overrides);
         HarmChecks.requireReachableStages(file.toString(), scenario);
         if (scenario.listComponents().size() < 2) {
-            throw new ScenarioException(file + ": components must have at least 2 elements; use 'koru gate evaluate' for one rollout");
+            throw new ScenarioException(
+                    file + ": components must have at least 2 elements; use 'koru gate evaluate' for one rollout");
         }
         List<Scenario.Component> affected = ComponentSummary.listAffectedComponents(scenario);
         if (affected.isEmpty()) {
@@ -62,7 +64,11 @@ final class ComponentsCommand implements Callable<Integer> {
         }
         List<String> overrides = new ArrayList<>(trials.overrides);
         overrides.add(affected.stream()
-                .map(component -> String.format(Locale.ROOT, "{name: '%s', start: %ds}", component.name(), component.start().toSeconds()))
+                .map(component -> String.format(
+                        Locale.ROOT,
+                        "{name: '%s', start: %ds}",
+                        component.name(),
+                        component.start().toSeconds()))
                 .collect(Collectors.joining(", ", "components=[", "]")));
         return List.of(scenario, ScenarioLoader.load(file, overrides));
     }
@@ -83,17 +89,18 @@ final class ComponentsCommand implements Callable<Integer> {
                 formatOutcome(concurrent));
         return summary.alone() == null
                 ? text
-                : text + String.format(
-                        Locale.ROOT,
-                        """
+                : text
+                        + String.format(
+                                Locale.ROOT,
+                                """
                           Alone:      %s
                           Ratio of the median excess: %s
                           Trials that rolled back a harmless component: %d (95%% upper bound %.2f%%)
                         """,
-                        formatOutcome(summary.alone()),
-                        formatNumber("%.2f", summary.excessRatio(), 1),
-                        concurrent.wrongComponentCount(),
-                        100 * summary.wrongComponentUpperBound());
+                                formatOutcome(summary.alone()),
+                                formatNumber("%.2f", summary.excessRatio(), 1),
+                                concurrent.wrongComponentCount(),
+                                100 * summary.wrongComponentUpperBound());
     }
 
     private static String formatOutcome(EvaluationSummary summary) {

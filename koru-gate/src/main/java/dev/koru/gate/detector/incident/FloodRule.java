@@ -44,6 +44,7 @@ public final class FloodRule implements Detector {
 
     /** A candidate that more of its rollout's cohorts run is on the canaries and the controls alike. */
     private static final double MAX_CANARY_SHARE = 0.75;
+
     private static final double OVERWHELMING_SHARE = 0.9;
 
     /** Faulty robots flood while idle too, so between shifts they outnumber those that work. They are a smaller share than this. */
