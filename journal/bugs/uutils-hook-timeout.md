@@ -28,6 +28,9 @@ The next `activate` runs at once, waits for them, and runs again. Waiting first 
 The watchdog stops the robot after one hook timeout of waiting. Open, and known from the code only: a survivor that has detached and reset its limits, a read-only agent directory,
 and a switch to no model, whose `safe_stop` waits for nothing.
 
+**Cancellation at the start.** Of 149 hooks that were cancelled within 2 ms of their start, 3 ran to their end: the supervisor had forked into a new process group between the agent's scan and its kill.
+The agent now gives each supervisor a `KORU_HOOK_SUPERVISOR_ID`, and kills what has it. None of 399 then ran on. The run id cannot serve, because the supervisor's own kills would then include itself.
+
 **Failed hooks.** A hook that exited with an error left its programs running, and one of them activated the rolled-back model too. Killing them was first rejected, because a hook that fails may have
 restarted the old model's program. But a timeout already kills that program, and the `activate` that follows may exit with 0 only if its model runs. The supervisor now kills a failed `activate`'s group and run id
 before it reports the failure. A declined switch has changed nothing, and the programs of a failed `safe_stop` may still stop the robot, so those stay.

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -88,9 +89,11 @@ public final class HookRunner {
         arguments.addAll(command);
         Execution execution = new Execution(command.get(0), onExit);
         try {
-            Process process = createProcessBuilder(
-                            BashScripts.createCommand(PROCESS_NAME, SCRIPT_NAMES, arguments), variables)
-                    .start();
+            ProcessBuilder builder =
+                    createProcessBuilder(BashScripts.createCommand(PROCESS_NAME, SCRIPT_NAMES, arguments), variables);
+            builder.environment()
+                    .put(ProcessTrees.SUPERVISOR_ID_VARIABLE, UUID.randomUUID().toString());
+            Process process = builder.start();
             execution.process = process;
             process.getOutputStream().close();
             process.onExit().thenRun(() -> execution.finish(process.exitValue(), "exit code " + process.exitValue()));
@@ -166,6 +169,7 @@ public final class HookRunner {
         builder.environment().keySet().removeAll(NOTIFICATION_VARIABLES);
         // With an id that the agent has inherited, the kill of a hook would include the agent.
         builder.environment().remove(ProcessTrees.RUN_ID_VARIABLE);
+        builder.environment().remove(ProcessTrees.SUPERVISOR_ID_VARIABLE);
         return builder;
     }
 

@@ -22,7 +22,10 @@ final class ProcessTrees {
     /** Unique to one run of a hook, so it identifies a program that has lost its parent and left the process group. */
     static final String RUN_ID_VARIABLE = "KORU_HOOK_RUN_ID";
 
-    /** The same id as a soft limit that Linux does not enforce, which a program keeps if it gets a new environment. */
+    /** Unique to one supervisor, so it identifies the process groups that a starting one creates between a scan and its kill. */
+    static final String SUPERVISOR_ID_VARIABLE = "KORU_HOOK_SUPERVISOR_ID";
+
+    /** The run id as a soft limit that Linux does not enforce, which a program keeps if it gets a new environment. */
     private static final Pattern RUN_ID_LIMIT = Pattern.compile("Max file locks +([0-9]{19})");
 
     record Entry(ProcessHandle process, long parentId, long groupId, long startTicks) {}
@@ -61,6 +64,7 @@ final class ProcessTrees {
         if (!root.isAlive() || rootEntry.isEmpty()) {
             return List.of();
         }
+        Optional<String> supervisorId = readVariable(root, SUPERVISOR_ID_VARIABLE);
         List<Entry> survivors = new ArrayList<>();
         Set<String> runIds = new HashSet<>();
         Set<Long> memberIds = new HashSet<>(Set.of(root.pid()));
@@ -69,7 +73,8 @@ final class ProcessTrees {
         boolean foundMember = true;
         while (foundMember) {
             foundMember = false;
-            for (Entry member : listMembers(memberIds, runIds, rootEntry.get().startTicks())) {
+            for (Entry member :
+                    listMembers(memberIds, runIds, supervisorId, rootEntry.get().startTicks())) {
                 if (!killed.add(member.process())) {
                     continue;
                 }
@@ -84,10 +89,11 @@ final class ProcessTrees {
     }
 
     /**
-     * Extends {@code memberIds} by the children and group members of its processes and by those with one of {@code runIds},
+     * Extends {@code memberIds} by the children and group members of its processes and by those with one of {@code runIds} or with {@code supervisorId},
      * extends that by the members' ids, and returns the members that exist.
      */
-    private static List<Entry> listMembers(Set<Long> memberIds, Set<String> runIds, long rootStartTicks) {
+    private static List<Entry> listMembers(
+            Set<Long> memberIds, Set<String> runIds, Optional<String> supervisorId, long rootStartTicks) {
         List<Entry> entries = ProcessHandle.allProcesses()
                 .flatMap(process -> readEntry(process).stream())
                 .toList();
@@ -100,6 +106,10 @@ final class ProcessTrees {
                         .filter(limit -> !inheritedLimit.equals(Optional.of(limit)))
                         .or(() -> readVariable(entry.process(), RUN_ID_VARIABLE))
                         .ifPresent(runId -> runIdsByEntry.put(entry, runId)));
+        supervisorId.ifPresent(id -> entries.stream()
+                .filter(entry -> entry.startTicks() >= rootStartTicks
+                        && hasVariable(entry.process(), SUPERVISOR_ID_VARIABLE, id))
+                .forEach(entry -> memberIds.add(entry.process().pid())));
         for (int previousSize = 0; previousSize < memberIds.size(); ) {
             previousSize = memberIds.size();
             for (Entry entry : entries) {

@@ -93,6 +93,17 @@ class HookRunnerTest {
         assertThat(hasProgramExitedWithin(directory, KILL_TIMEOUT)).isTrue();
     }
 
+    /** The program is like a shell that a starting supervisor forks during its kill: detached, and without a run id. */
+    @Test
+    @Timeout(60)
+    void cancellationKillsAProcessThatHasOnlyTheSupervisorId(@TempDir Path directory) throws Exception {
+        String script = "(ulimit -S -x hard; env -u KORU_HOOK_RUN_ID setsid -f %s); sleep 600";
+
+        startHookWithProgram(script, directory, Duration.ofMinutes(1)).cancel();
+
+        assertThat(hasProgramExitedWithin(directory, KILL_TIMEOUT)).isTrue();
+    }
+
     @Test
     @Timeout(60)
     void timeoutLetsNoScriptContinueAfterItsKilledCommand(@TempDir Path directory) {
