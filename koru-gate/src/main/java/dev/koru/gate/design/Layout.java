@@ -28,6 +28,7 @@ public final class Layout {
 
     public static final int FIRST_POOLED_POSITION = 2;
 
+    private static final int COHORTS_PER_PAUSE_MILLI = 200;
     private static final double MIN_CONTINUOUS_WORKING_SHARE = 0.7;
 
     private static final List<Scope.Kind> KINDS = List.of(
@@ -174,6 +175,9 @@ public final class Layout {
     }
 
     public boolean isMember(int cohort, int scope) {
+        if (scope == getFleetScope()) {
+            return true;
+        }
         for (int containing : allScopesByCohort[cohort]) {
             if (containing == scope) {
                 return true;
@@ -196,6 +200,11 @@ public final class Layout {
 
     public int getFirstPooledScope() {
         return firstPooledScope;
+    }
+
+    /** Returns how long a rule that repeatedly reads every cohort must pause in between, to use about a tenth of a core. */
+    public long getScanPauseMillis() {
+        return getCohortCount() / COHORTS_PER_PAUSE_MILLI;
     }
 
     public int getFleetScope() {

@@ -5,6 +5,7 @@ import dev.koru.gate.state.EventLog;
 import dev.koru.gate.state.Finding;
 import dev.koru.gate.state.RolloutContext;
 import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
 
 /**
  * Keeps the direct rules from rolling back while a flood is beginning on the old model too. In those seconds, the ratio of the arms
@@ -48,24 +49,22 @@ final class SharedFloodFilter {
                 nowMillis - ONSET_MILLIS,
                 (timeMillis, cohort, flags) -> robotCounts[layout.getSite(cohort)] +=
                         (flags & EventLog.ON_CANDIDATE) == 0 && context.assignments.isControl(cohort) ? 1 : 0);
-        if (Arrays.stream(robotCounts).allMatch(count -> count < MIN_ROBOT_COUNT)) {
-            return false;
-        }
-        int controlledCount = 0;
-        int floodedCount = 0;
-        for (int site : Arrays.stream(layout.getMembers(finding.scope()))
+        IntToDoubleFunction shockCounts =
+                site -> SHOCK_RATIO * sumControlRates(context, site, metric) * WINDOW_MILLIS / 1000;
+        int[] sites = Arrays.stream(layout.getMembers(finding.scope()))
                 .map(layout::getSite)
                 .distinct()
-                .toArray()) {
-            double shockCount = SHOCK_RATIO * sumControlRates(context, site, metric) * WINDOW_MILLIS / 1000;
-            controlledCount += shockCount > 0 ? 1 : 0;
-            floodedCount += robotCounts[site] >= MIN_ROBOT_COUNT
-                            && Finding.computeStrength(latestCounts[site], shockCount) >= MIN_STRENGTH
-                            && Finding.computeStrength(earlierCounts[site], shockCount) < MIN_STRENGTH
-                    ? 1
-                    : 0;
-        }
-        return floodedCount > 0 && 2 * floodedCount >= controlledCount;
+                .toArray();
+        long floodedCount = Arrays.stream(sites)
+                .filter(site -> robotCounts[site] >= MIN_ROBOT_COUNT
+                        && Finding.computeStrength(latestCounts[site], shockCounts.applyAsDouble(site)) >= MIN_STRENGTH
+                        && Finding.computeStrength(earlierCounts[site], shockCounts.applyAsDouble(site)) < MIN_STRENGTH)
+                .count();
+        return floodedCount > 0
+                && 2 * floodedCount
+                        >= Arrays.stream(sites)
+                                .filter(site -> shockCounts.applyAsDouble(site) > 0)
+                                .count();
     }
 
     private static double sumControlRates(RolloutContext context, int site, int metric) {

@@ -10,7 +10,6 @@ import java.util.random.RandomGenerator;
 public final class CountSample {
     private static final double SCORE_SCALE = 10;
     private static final int MAX_SCORE = 300;
-    private static final double MAX_EQUAL_WORK_RATIO = 1.05;
     private static final double PROBE_PRIOR_EVENT_COUNT = 20;
 
     /** Above this count, thinning draws from the normal approximation. */
@@ -74,12 +73,10 @@ public final class CountSample {
         for (int row = 0; row < members.length && ratios.workingTime() > 0 && canaryWorkRatio > 0; row++) {
             expectedCounts[row] *= draw.isCanary(row) ? canaryWorkRatio / ratios.workingTime() : 1;
         }
-        double share = Math.min(canaryWorkRatio, 1 / canaryWorkRatio);
-        for (int row = 0; row < members.length && share > 0 && share * MAX_EQUAL_WORK_RATIO <= 1; row++) {
-            if (draw.isCanary(row) == (canaryWorkRatio > 1)) {
-                observedCounts[row] = thinCount(observedCounts[row], share, random);
-                expectedCounts[row] *= share;
-            }
+        for (int row = 0; row < members.length; row++) {
+            double share = ratios.getKeptShare(draw.isCanary(row));
+            observedCounts[row] = thinCount(observedCounts[row], share, random);
+            expectedCounts[row] *= share;
         }
     }
 

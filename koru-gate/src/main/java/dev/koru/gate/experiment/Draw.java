@@ -307,6 +307,10 @@ public final class Draw {
         return blockStarts[block];
     }
 
+    int findBlock(int row) {
+        return SortedArrays.countLeading(getBlockCount(), block -> blockStarts[block] <= row) - 1;
+    }
+
     int getSlotCount(int block) {
         return Math.max(minSlotCount, getBlockSize(block));
     }

@@ -11,6 +11,7 @@ import dev.koru.gate.design.Layout;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** The current counts of a rollout's cohorts, by the indexes of its {@link Layout}. */
 public final class Observations {
@@ -35,6 +36,13 @@ public final class Observations {
     private final DenseBaselines[] denseBaselines;
     private List<Integer> robotCounts = List.of();
 
+    // Reading a cohort's counts misses the CPU cache several times, so a tick reads its work only once.
+    private final long[] cachedTickNumbers;
+    private final double[] cachedSeconds;
+    private final int[] cachedWorkingCounts;
+    private long tickNumber;
+    private boolean inTick;
+
     public Observations(Layout layout, FleetCounts counts) {
         this.layout = layout;
         this.counts = counts;
@@ -44,6 +52,9 @@ public final class Observations {
         sumOffsets = Arrays.stream(cohorts)
                 .mapToInt(cohort -> cohort.getSums().getOffset())
                 .toArray();
+        cachedTickNumbers = new long[cohorts.length];
+        cachedWorkingCounts = new int[cohorts.length];
+        cachedSeconds = new double[2 * cohorts.length];
         candidateModelId = layout.getSpec().getCandidateModelId();
         denseBaselines = Arrays.stream(layout.listDenseMetrics())
                 .mapToObj(metric -> new DenseBaselines(this, metric))
@@ -117,8 +128,31 @@ public final class Observations {
         return counts.isUnpromoted(layout.getCohortId(cohort), candidateModelId);
     }
 
+    /** Returns the result of {@code tick}, during which neither the counts nor the time may change. */
+    public <T> T runTick(Supplier<T> tick) {
+        tickNumber++;
+        inTick = true;
+        try {
+            return tick.get();
+        } finally {
+            inTick = false;
+        }
+    }
+
+    /** Returns the cumulative working time on the candidate or on all models; NaN until the cohort is known. */
+    public double getWorkingSeconds(int cohort, boolean candidateOnly) {
+        if (!isCached(cohort)) {
+            cachedTickNumbers[cohort] = tickNumber;
+            cachedWorkingCounts[cohort] = cohorts[cohort].getRobotCount(RobotGauge.WORKING);
+            boolean known = cohorts[cohort].isKnown();
+            cachedSeconds[2 * cohort] = known ? cohorts[cohort].getWorkingSeconds() : Double.NaN;
+            cachedSeconds[2 * cohort + 1] = known ? getCandidate(cohort).getWorkingSeconds() : Double.NaN;
+        }
+        return cachedSeconds[2 * cohort + (candidateOnly ? 1 : 0)];
+    }
+
     public int getWorkingCount(int cohort) {
-        return cohorts[cohort].getRobotCount(RobotGauge.WORKING);
+        return isCached(cohort) ? cachedWorkingCounts[cohort] : cohorts[cohort].getRobotCount(RobotGauge.WORKING);
     }
 
     /** Returns how many of the cohort's robots usually work: in its history, or in the last hour if that is more. */
@@ -140,6 +174,10 @@ public final class Observations {
                         .mapToDouble(cohort -> getWorkingCount(cohort) - getUsualWorkingCount(cohort) / 2)
                         .sum()
                 > 0;
+    }
+
+    private boolean isCached(int cohort) {
+        return inTick && cachedTickNumbers[cohort] == tickNumber;
     }
 
     double readField(Field field, int metric, int cohort) {

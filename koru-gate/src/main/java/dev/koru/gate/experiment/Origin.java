@@ -80,15 +80,13 @@ public final class Origin {
 
     public double getWorkingSeconds(int row) {
         return subtractOrigin(
-                        Math.rint(1000 * observations.getCohort(cohorts[row]).getWorkingSeconds()), WORKING_MILLIS, row)
+                        Math.rint(1000 * observations.getWorkingSeconds(cohorts[row], false)), WORKING_MILLIS, row)
                 / 1000;
     }
 
     public double getCandidateSeconds(int row) {
         return subtractOrigin(
-                        Math.rint(1000 * observations.getCandidate(cohorts[row]).getWorkingSeconds()),
-                        CANDIDATE_MILLIS,
-                        row)
+                        Math.rint(1000 * observations.getWorkingSeconds(cohorts[row], true)), CANDIDATE_MILLIS, row)
                 / 1000;
     }
 

@@ -27,7 +27,15 @@ public final class Period {
     private static final double MIN_ATTEMPT_COUNT = 400;
 
     /** Canaries over controls. Exposure is attempts for a failure metric that has them, and otherwise working time. */
-    public record ExposureRatios(double workingTime, double exposure) {}
+    public record ExposureRatios(double workingTime, double exposure) {
+        private static final double MAX_EQUAL_RATIO = 1.05;
+
+        /** Returns the share of an arm's events that remains when the busier arm is thinned to the other's exposure. */
+        public double getKeptShare(boolean canary) {
+            double share = canary ? 1 / exposure : exposure;
+            return share > 0 && share * MAX_EQUAL_RATIO <= 1 ? share : 1;
+        }
+    }
 
     /** The expected counted events per working robot-second. */
     public interface Rates {

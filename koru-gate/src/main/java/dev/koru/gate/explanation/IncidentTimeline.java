@@ -43,6 +43,9 @@ public final class IncidentTimeline {
     /** How much of an overflowed log must precede an onset. */
     private static final long MIN_LEAD_MILLIS = 30_000;
 
+    /** The median of raw over counted events reads at most this many cohorts. */
+    private static final int MAX_RATIO_SAMPLE_SIZE = 3000;
+
     private final RolloutContext context;
     private final Layout layout;
     private final int scope;
@@ -167,7 +170,13 @@ public final class IncidentTimeline {
                 expectedCounts[local]);
         evidence.addAllWorstCohorts(selectWorst(Arrays.stream(cohorts), counts, expectedCounts, strength))
                 .addAllWorstSites(selectWorst(
-                        Arrays.stream(cohorts).map(layout::getSite).distinct(), counts, expectedCounts, strength));
+                        Arrays.stream(cohorts)
+                                .filter(cohort -> counts[cohort] > 0)
+                                .map(layout::getSite)
+                                .distinct(),
+                        counts,
+                        expectedCounts,
+                        strength));
     }
 
     private List<Evidence.Contribution> selectWorst(
@@ -293,7 +302,10 @@ public final class IncidentTimeline {
                 endMillis,
                 (timeMillis, cohort, flags) -> laterCounts[cohort] +=
                         (flags & (EventLog.COUNTED | EventLog.ON_CANDIDATE)) == EventLog.COUNTED ? 1 : 0);
-        double[] ratios = members.stream()
+        int[] cohorts = layout.getMembers(controlScope);
+        int stride = 1 + cohorts.length / MAX_RATIO_SAMPLE_SIZE;
+        double[] ratios = IntStream.range(0, cohorts.length / stride)
+                .map(index -> cohorts[index * stride])
                 .mapToDouble(cohort -> {
                     CohortCounts all = context.observations.getCohort(cohort);
                     ModelCounts candidate = context.observations.getCandidate(cohort);

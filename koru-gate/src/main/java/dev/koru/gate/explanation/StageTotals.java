@@ -4,13 +4,9 @@ import dev.koru.gate.experiment.Observations.Field;
 import dev.koru.gate.experiment.Origin;
 import dev.koru.gate.state.RolloutContext;
 import dev.koru.protocol.wire.Evidence;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The incidents and working time of some scopes since the stage began, by model. It reads each cohort once. */
 public final class StageTotals {
@@ -29,20 +25,16 @@ public final class StageTotals {
     }
 
     /** By scope, then by 2 * metric, plus 1 for the candidate. */
-    private final Map<Integer, Sums[]> sums = new HashMap<>();
+    private final Sums[] @Nullable [] sums;
 
     /** Sums the metrics from {@code firstMetric} up to {@code endMetric}. The first of {@code scopes} contains the others. */
     public StageTotals(RolloutContext context, int[] scopes, int firstMetric, int endMetric) {
+        sums = new Sums[context.layout.getScopeCount()][];
         for (int scope : scopes) {
-            sums.put(scope, Stream.generate(Sums::new).limit(2L * endMetric).toArray(Sums[]::new));
+            sums[scope] = Stream.generate(Sums::new).limit(2L * endMetric).toArray(Sums[]::new);
         }
         Origin origin = context.stage.getOrigin();
-        List<Sums[]> targets = new ArrayList<>();
         for (int cohort : context.layout.getMembers(scopes[0])) {
-            targets.clear();
-            for (int scope : context.layout.getAllScopes(cohort)) {
-                Optional.ofNullable(sums.get(scope)).ifPresent(targets::add);
-            }
             double candidateSeconds = origin.getCandidateSeconds(cohort);
             double otherSeconds = origin.getWorkingSeconds(cohort) - candidateSeconds;
             for (int metric = firstMetric; metric < endMetric; metric++) {
@@ -51,9 +43,12 @@ public final class StageTotals {
                 double otherCount = origin.getIncrease(Field.COUNTED, metric, cohort) - candidateCount;
                 double otherRawCount = origin.getIncrease(Field.RAW, metric, cohort) - candidateRawCount;
                 double rate = context.baselines.getRate(metric, cohort);
-                for (Sums[] target : targets) {
-                    target[2 * metric + 1].addCohort(candidateCount, candidateRawCount, candidateSeconds, rate);
-                    if (!context.assignments.isExcluded(cohort)) {
+                for (int scope : context.layout.getAllScopes(cohort)) {
+                    Sums[] target = sums[scope];
+                    if (target != null) {
+                        target[2 * metric + 1].addCohort(candidateCount, candidateRawCount, candidateSeconds, rate);
+                    }
+                    if (target != null && !context.assignments.isExcluded(cohort)) {
                         target[2 * metric].addCohort(otherCount, otherRawCount, otherSeconds, rate);
                     }
                 }
@@ -62,7 +57,7 @@ public final class StageTotals {
     }
 
     public Evidence.Arm getArm(int scope, int metric, boolean candidate) {
-        Sums arm = Objects.requireNonNull(sums.get(scope))[2 * metric + (candidate ? 1 : 0)];
+        Sums arm = Objects.requireNonNull(sums[scope])[2 * metric + (candidate ? 1 : 0)];
         return Evidence.Arm.newBuilder()
                 .setEventCount(Math.round(arm.eventCount))
                 .setRawEventCount(Math.round(arm.rawCount))

@@ -126,7 +126,8 @@ public final class Gate implements AutoCloseable {
     /** Runs the tests that are due, as a follower. Call it about every 50 ms. */
     public void observe(long nowMillis) {
         policy.recordFollowerTick(nowMillis);
-        runDetectors(nowMillis);
+        counts.advanceTime(nowMillis);
+        context.observations.runTick(this::runDetectors);
     }
 
     /**
@@ -136,12 +137,14 @@ public final class Gate implements AutoCloseable {
      * @param seed fresh randomness for the draws that the step may hold
      */
     public Optional<GateStep> decide(long nowMillis, Conditions conditions, long seed) {
-        runDetectors(nowMillis);
+        counts.advanceTime(nowMillis);
         policy.recordLeaderTick(nowMillis);
-        if (stepPending || ended || saved.stageIndex() < 0) {
+        if (stepPending || saved.stageIndex() < 0) {
+            context.observations.runTick(this::runDetectors);
             return Optional.empty();
         }
-        Optional<GateStep> step = policy.decideStep(saved, nowMillis, conditions, seed);
+        Optional<GateStep> step = context.observations.runTick(
+                () -> runDetectors() ? policy.decideStep(saved, nowMillis, conditions, seed) : Optional.empty());
         stepPending = step.isPresent();
         return step;
     }
@@ -175,7 +178,7 @@ public final class Gate implements AutoCloseable {
         if (ended || context.layout.getSpec().getShadow()) {
             return List.of();
         }
-        return policy.listRollbacks(sinceMillis, promotedElsewhere);
+        return context.observations.runTick(() -> policy.listRollbacks(sinceMillis, promotedElsewhere));
     }
 
     /** Returns whether a rollback awaits its confirmation, which takes up to a minute. The gate of an extended watch would lose it. */
@@ -244,11 +247,12 @@ public final class Gate implements AutoCloseable {
                 .forEach(cohort -> context.observations.getCohort(cohort).unsubscribe(detectorSet));
     }
 
-    private void runDetectors(long nowMillis) {
-        counts.advanceTime(nowMillis);
+    /** Returns false, and runs none, if the rollout has ended. */
+    private boolean runDetectors() {
         if (!ended) {
             detectorSet.runDueChecks();
             scheduler.getProbes().forEach(Probe::observeSwitches);
         }
+        return !ended;
     }
 }

@@ -1,6 +1,5 @@
 package dev.koru.gate.state;
 
-import dev.koru.count.CohortCounts;
 import dev.koru.gate.experiment.Observations;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -220,13 +219,10 @@ public final class WorkLog {
     }
 
     private float readSeconds(int index) {
-        CohortCounts cohort = observations.getCohort(index / 2);
-        if (!cohort.isKnown()) {
+        double seconds = observations.getWorkingSeconds(index / 2, index % 2 == 1);
+        if (Double.isNaN(seconds)) {
             return 0;
         }
-        double seconds = index % 2 == 0
-                ? cohort.getWorkingSeconds()
-                : observations.getCandidate(index / 2).getWorkingSeconds();
         if (Double.isNaN(firstSeconds[index])) {
             firstSeconds[index] = seconds;
         }

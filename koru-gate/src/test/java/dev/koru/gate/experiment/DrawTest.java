@@ -9,6 +9,7 @@ import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.Planner;
 import dev.koru.gate.proto.GateSpec;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DrawTest {
@@ -83,6 +85,31 @@ class DrawTest {
                         .average()
                         .orElseThrow())
                 .isCloseTo(1, within(0.04));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.1, false", "0.5, false", "0.8, false", "0.1, true", "0.8, true"})
+    void paysOneOnAverageAtAStoppingTimeIfTheEventsIgnoreTheDraw(double share, boolean omitsControls) {
+        // Some cohorts have most of the events.
+        int[] eventCohorts = random.doubles(60)
+                .mapToInt(value -> (int) (value * value * cohorts.length))
+                .toArray();
+        double payoffSum = 0;
+        for (int index = 0; index < 4 * DRAW_COUNT; index++) {
+            Draw draw = Draw.drawShare(layout, cohorts, share, random);
+            List<Integer> drawCohorts = Arrays.stream(draw.getCohorts()).boxed().toList();
+            BitSet omittedRows = new BitSet();
+            IntStream.range(0, draw.getDrawnCount())
+                    .filter(row -> omitsControls && !draw.isCanary(row) && random.nextInt(4) == 0)
+                    .forEach(omittedRows::set);
+            FirstEventBet bet = new FirstEventBet(draw, omittedRows, 2);
+            double logPayoff = 0;
+            for (int event = 0; event < eventCohorts.length && logPayoff < 1; event++) {
+                logPayoff = bet.addEvent(drawCohorts.indexOf(eventCohorts[event]));
+            }
+            payoffSum += Math.exp(logPayoff);
+        }
+        assertThat(payoffSum / (4 * DRAW_COUNT)).isCloseTo(1, within(0.03));
     }
 
     @Test

@@ -49,7 +49,7 @@ public final class InterimTests implements Detector {
                         | (excused ? EventLog.IN_WASHOUT : 0));
         for (DrawInterimTests draw : draws) {
             if (draw != null) {
-                draw.addEvent(cohort, metric, excused);
+                draw.addEvent(nowMillis, cohort, metric, excused);
             }
         }
     }

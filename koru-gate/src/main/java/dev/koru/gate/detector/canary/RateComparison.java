@@ -114,6 +114,9 @@ public final class RateComparison {
 
     private final int[] risenClasses;
 
+    /** By cohort; 0 until it is read, because few cohorts of a large fleet have events. */
+    private final double[] debounceSeconds;
+
     /**
      * @param ownLevels by cohort, how much worse than its site it was before it became a canary; 0 omits its time on the candidate
      */
@@ -144,11 +147,7 @@ public final class RateComparison {
                 + DISPERSION_PER_REPEAT * Math.max(0, context.baselines.getRepeatFactor(metric) - USUAL_REPEAT_FACTOR);
         counts = new double[2][layout.getCohortCount()];
         double[][] distinctCounts = new double[2][layout.getCohortCount()];
-        double[] debounceSeconds = layout.streamCohorts()
-                .mapToDouble(cohort ->
-                        (double) context.observations.getCohort(cohort).getDebounceMillis(layout.getMetricId(metric))
-                                / 1000)
-                .toArray();
+        debounceSeconds = new double[layout.getCohortCount()];
         double[][] blockedSeconds = new double[2][layout.getCohortCount()];
         context.eventLog.visitEvents(
                 metric, startMillis - Math.round(1000 * MAX_DEBOUNCE_SECONDS), (timeMillis, cohort, flags) -> {
@@ -159,13 +158,14 @@ public final class RateComparison {
                         blockedSeconds[arm][cohort] += Math.max(
                                 0,
                                 Math.min(
-                                        seconds, debounceSeconds[cohort] - (double) (startMillis - timeMillis) / 1000));
+                                        seconds,
+                                        getDebounceSeconds(cohort) - (double) (startMillis - timeMillis) / 1000));
                     } else if ((flags & (EventLog.COUNTED | EventLog.REPEAT)) != 0
                             && (arm == 0 || (flags & EventLog.IN_WASHOUT) == 0)) {
                         counts[arm][cohort]++;
                         distinctCounts[arm][cohort] += (flags & EventLog.COUNTED) != 0 ? 1 : 0;
                         blockedSeconds[arm][cohort] +=
-                                Math.min(debounceSeconds[cohort], (double) (nowMillis - timeMillis) / 1000);
+                                Math.min(getDebounceSeconds(cohort), (double) (nowMillis - timeMillis) / 1000);
                     }
                 });
         context.recountLog.visitEvents(
@@ -187,7 +187,7 @@ public final class RateComparison {
                 double workingSeconds = interval.getModelSeconds(cohort, arm == 1);
                 if (saved != null) {
                     counts[arm][cohort] = saved.counts[arm][cohort];
-                    blockedSeconds[arm][cohort] = counts[arm][cohort] * debounceSeconds[cohort];
+                    blockedSeconds[arm][cohort] = counts[arm][cohort] * getDebounceSeconds(cohort);
                     workingSeconds = saved.workingSeconds[arm][cohort];
                 }
                 modelSeconds[arm][cohort] = workingSeconds;
@@ -210,7 +210,9 @@ public final class RateComparison {
             double blockedSurplus = 0;
             for (int cohort : layout.getMembers(site)) {
                 // The latest events have blocked no time yet, but their robots are just as saturated.
-                double blockSeconds = Math.min(seconds, debounceSeconds[cohort]);
+                double blockSeconds = counts[0][cohort] + blockedSeconds[0][cohort] > 0
+                        ? Math.min(seconds, getDebounceSeconds(cohort))
+                        : seconds;
                 double cohortBlockedSeconds = Math.max(blockedSeconds[0][cohort], blockSeconds * counts[0][cohort]);
                 blockedRobotCount += cohortBlockedSeconds / blockSeconds;
                 blockedSurplus += context.baselines.getRate(metric, cohort)
@@ -221,7 +223,9 @@ public final class RateComparison {
             }
         }
         for (double[] values : List.of(counts[0], counts[1], expectedCounts[0], expectedCounts[1])) {
-            Arrays.setAll(values, cohort -> values[cohort] / repeatDispersion);
+            for (int cohort = 0; cohort < values.length; cohort++) {
+                values[cohort] /= repeatDispersion;
+            }
         }
         risenClasses = Arrays.stream(layout.listPooledScopes())
                 .filter(this::isRisenClass)
@@ -351,14 +355,8 @@ public final class RateComparison {
             layout.getMembers(scope)
         };
         for (int[] tier : tiers) {
-            double[] strengths = Arrays.stream(tier)
-                    .mapToDouble(area -> computeStrength(area, cohort -> layout.isMember(cohort, scope)))
-                    .toArray();
-            int strongestIndex = IntStream.range(0, tier.length)
-                    .reduce((first, second) -> strengths[second] > strengths[first] ? second : first)
-                    .orElseThrow();
-            int strongest = tier[strongestIndex];
-            double strength = strengths[strongestIndex];
+            int strongest = findStrongest(tier, scope);
+            double strength = computeStrength(strongest, cohort -> layout.isMember(cohort, scope));
             if (strength >= widerStrength + ATTRIBUTION_MARGIN
                     && computeStrength(scope, cohort -> !layout.isMember(cohort, strongest)) < ATTRIBUTION_MARGIN) {
                 best = strongest;
@@ -366,6 +364,19 @@ public final class RateComparison {
             widerStrength = Math.max(widerStrength, strength);
         }
         return layout.isPooled(best) ? best : narrowSite(best);
+    }
+
+    private int findStrongest(int[] areas, int scope) {
+        int strongest = areas[0];
+        double maxStrength = 0;
+        for (int area : areas) {
+            double strength = computeStrength(area, cohort -> layout.isMember(cohort, scope));
+            if (strength > maxStrength) {
+                maxStrength = strength;
+                strongest = area;
+            }
+        }
+        return strongest;
     }
 
     /** Returns the only canary of a site or cohort; {@code area} itself if it has several. */
@@ -491,8 +502,19 @@ public final class RateComparison {
     }
 
     private double sumMembers(double[] values, int scope) {
-        return Arrays.stream(layout.getMembers(scope))
-                .mapToDouble(cohort -> values[cohort])
-                .sum();
+        double sum = 0;
+        for (int cohort : layout.getMembers(scope)) {
+            sum += values[cohort];
+        }
+        return sum;
+    }
+
+    private double getDebounceSeconds(int cohort) {
+        if (debounceSeconds[cohort] == 0) {
+            debounceSeconds[cohort] =
+                    (double) context.observations.getCohort(cohort).getDebounceMillis(layout.getMetricId(metric))
+                            / 1000;
+        }
+        return debounceSeconds[cohort];
     }
 }

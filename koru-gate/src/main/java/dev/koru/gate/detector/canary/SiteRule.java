@@ -9,10 +9,10 @@ import dev.koru.gate.state.Finding;
 import dev.koru.gate.state.RolloutContext;
 import dev.koru.protocol.wire.Evidence;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * Rolls back a site whose canaries have several times the rate of its controls. A shock at the site reaches both arms, and the
@@ -26,6 +26,9 @@ public final class SiteRule implements Detector {
 
     /** Saves time: a comparison that fails is repeated after this long. */
     private static final long RETEST_MILLIS = 2000;
+
+    /** Each comparison reads every cohort, and those of one tick read at most this many together. */
+    private static final int MAX_SCANNED_COHORT_COUNT = 60_000;
 
     private static final class State {
         final ShareCusum share = new ShareCusum();
@@ -41,7 +44,7 @@ public final class SiteRule implements Detector {
 
     // Both by site * metric count + metric.
     private final Map<Integer, State> states = new HashMap<>();
-    private final Set<Integer> dueTests = new TreeSet<>();
+    private final Set<Integer> dueTests = new LinkedHashSet<>();
 
     private long nextTestMillis;
 
@@ -79,8 +82,12 @@ public final class SiteRule implements Detector {
         if (dueTests.isEmpty() || context.getTimeMillis() < nextTestMillis) {
             return;
         }
-        nextTestMillis = context.getTimeMillis() + RETEST_MILLIS;
-        for (int index : dueTests) {
+        List<Integer> selected = dueTests.stream()
+                .limit(Math.max(1, MAX_SCANNED_COHORT_COUNT / layout.getCohortCount()))
+                .toList();
+        selected.forEach(dueTests::remove);
+        nextTestMillis = context.getTimeMillis() + (dueTests.isEmpty() ? RETEST_MILLIS : layout.getScanPauseMillis());
+        for (int index : selected) {
             int site = index / metricCount;
             int metric = index % metricCount;
             if (computeEvidence(site, metric) >= THRESHOLD) {
@@ -91,7 +98,6 @@ public final class SiteRule implements Detector {
                         "Several canaries at the site had several times the rate that its controls predict."));
             }
         }
-        dueTests.clear();
     }
 
     /** Returns whether the rule is on its way to an alarm. A probe would then take away the data that is about to decide. */

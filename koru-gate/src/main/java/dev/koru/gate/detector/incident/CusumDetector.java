@@ -388,13 +388,15 @@ public final class CusumDetector implements Detector {
                         (flags & ~EventLog.TIMELY) == (EventLog.COUNTED | EventLog.ON_CANDIDATE) && watched[cohort]
                                 ? 1
                                 : 0);
-        for (int cohort = 0; cohort < layout.getCohortCount(); cohort++) {
+        // A pooled scope is compared with whole sites.
+        for (int cohort :
+                layout.getMembers(layout.isPooled(anomaly.scope()) ? layout.getFleetScope() : anomaly.scope())) {
             rates[cohort] = getDetector(cohort, metric).rate;
             rates[layout.getSite(cohort)] += rates[cohort];
             counts[layout.getSite(cohort)] += counts[cohort];
         }
         double seconds = anomaly.expectedCount() / getDetector(anomaly.scope(), metric).rate;
-        Finding best = widenAnomaly(anomaly, counts, sinceMillis);
+        Finding best = context.stage.getSchedule().isLast() ? widenAnomaly(anomaly, counts, sinceMillis) : anomaly;
         for (int cohort : layout.getMembers(anomaly.scope())) {
             for (int local : new int[] {cohort, layout.getSite(cohort)}) {
                 if (Finding.computeStrength(counts[local], rates[local] * seconds) > best.getStrength()) {
@@ -419,8 +421,7 @@ public final class CusumDetector implements Detector {
                         .sum());
         double restCount = fleet.observedCount() - anomaly.observedCount();
         double restExpectedCount = fleet.expectedCount() - anomaly.expectedCount();
-        return context.stage.getSchedule().isLast()
-                        && fleet.getStrength() > anomaly.getStrength()
+        return fleet.getStrength() > anomaly.getStrength()
                         && restCount > MIN_FLEET_RISE_RATIO * restExpectedCount
                         && Finding.computeStrength(restCount, restExpectedCount) >= Cusum.THRESHOLD
                 ? fleet

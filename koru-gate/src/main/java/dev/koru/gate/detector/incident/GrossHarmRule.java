@@ -90,6 +90,7 @@ public final class GrossHarmRule implements Detector {
     private long windowStartMillis;
     private final BitSet readCohorts = new BitSet();
     private boolean windowFinished;
+    private long pauseEndMillis;
 
     public GrossHarmRule(RolloutContext context) {
         this.context = context;
@@ -207,7 +208,7 @@ public final class GrossHarmRule implements Detector {
 
     /** Raises the alarms that still stand, now that the working time that came with their events has drained. */
     private void confirmAlarms() {
-        if (alarms.isEmpty()) {
+        if (alarms.isEmpty() || context.getTimeMillis() < pauseEndMillis) {
             return;
         }
         BitSet fleetMetrics = new BitSet();
@@ -217,9 +218,8 @@ public final class GrossHarmRule implements Detector {
             ScopeState detector = detectors[index];
             if (detector.cusum.getScore() >= Cusum.THRESHOLD) {
                 // The fleet is tested first. Its classes would add only the same rollback.
-                if (!fleetMetrics.get(metric)
-                        && isSudden(detector, scope, metric)
-                        && !isSharedByControls(detector, scope, metric)) {
+                if (!fleetMetrics.get(metric) && isGrossHarm(detector, scope, metric)) {
+                    pauseEndMillis = context.getTimeMillis() + 3 * layout.getScanPauseMillis();
                     fleetMetrics.set(metric, scope == layout.getFleetScope());
                     findingBuffer.add(createFinding(detector, scope, metric));
                 }
@@ -261,8 +261,16 @@ public final class GrossHarmRule implements Detector {
         return (scope - layout.getFirstPooledScope()) * metricCount + metric;
     }
 
+    private boolean isGrossHarm(ScopeState detector, int scope, int metric) {
+        double usualRate = Arrays.stream(layout.getMembers(scope))
+                .mapToDouble(cohort ->
+                        context.baselines.getRate(metric, cohort) * context.observations.getUsualWorkingCount(cohort))
+                .sum();
+        return isSudden(detector, scope, metric, usualRate) && !isSharedByControls(detector, scope, metric, usualRate);
+    }
+
     /** The level lags by minutes. Meanwhile, a rise to about the null ratio would reach the threshold by chance. */
-    private boolean isSudden(ScopeState detector, int scope, int metric) {
+    private boolean isSudden(ScopeState detector, int scope, int metric, double usualRate) {
         long runStartMillis = context.getTimeMillis() - Math.round(1000 * detector.cusum.getDurationSeconds());
         int[] count = new int[1];
         context.eventLog.visitEvents(
@@ -279,22 +287,15 @@ public final class GrossHarmRule implements Detector {
                         PRECEDING_SECONDS,
                         PRECEDING_SECONDS
                                 - (double) (runStartMillis - context.eventLog.getCompleteSinceMillis(metric)) / 1000));
-        double precedingCount = count[0]
-                + missingSeconds
-                        * detector.earlierCount
-                        / Math.max(1, detector.earlierSeconds)
-                        * Arrays.stream(layout.getMembers(scope))
-                                .map(context.observations::getWorkingCount)
-                                .sum();
+        double precedingCount = count[0];
+        for (int cohort : missingSeconds > 0 ? layout.getMembers(scope) : new int[0]) {
+            precedingCount += missingSeconds
+                    * detector.earlierCount
+                    / Math.max(1, detector.earlierSeconds)
+                    * context.observations.getWorkingCount(cohort);
+        }
         return precedingCount - Math.sqrt(precedingCount)
-                <= MAX_PRECEDING_RISE * detector.level * PRECEDING_SECONDS * sumUsualRates(scope, metric);
-    }
-
-    private double sumUsualRates(int scope, int metric) {
-        return Arrays.stream(layout.getMembers(scope))
-                .mapToDouble(cohort ->
-                        context.baselines.getRate(metric, cohort) * context.observations.getUsualWorkingCount(cohort))
-                .sum();
+                <= MAX_PRECEDING_RISE * detector.level * PRECEDING_SECONDS * usualRate;
     }
 
     /** Unless the rise is overwhelming, the alarm has the levels that a {@code GrossHarmConfirmation} needs. */
@@ -327,9 +328,9 @@ public final class GrossHarmRule implements Detector {
         return counts;
     }
 
-    private boolean isSharedByControls(ScopeState detector, int scope, int metric) {
+    private boolean isSharedByControls(ScopeState detector, int scope, int metric, double usualRate) {
         int[] counts = countRunEvents(detector, scope, metric);
-        double controlRate = sumUsualRates(scope, metric) - detector.runRate;
+        double controlRate = usualRate - detector.runRate;
         // A few cohorts on the old model are no controls: at 100%, they are there because they were suspected.
         return controlRate >= detector.runRate / 10
                 && counts[0] >= MIN_EXPLAINING_EVENT_COUNT

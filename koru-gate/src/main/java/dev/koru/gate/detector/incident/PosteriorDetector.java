@@ -89,6 +89,7 @@ public final class PosteriorDetector implements Detector {
     private int stageIndex = -1;
     private int offsetVersion;
     private long tickMillis;
+    private long pauseEndMillis;
     private long washoutCheckMillis;
     private long siteUpdateNumber;
 
@@ -170,7 +171,7 @@ public final class PosteriorDetector implements Detector {
     public List<Finding> detectFindings() {
         advanceTime();
         updateRates();
-        if (dueCells.isEmpty()) {
+        if (dueCells.isEmpty() || tickMillis < pauseEndMillis) {
             return List.of();
         }
         reportMillisByCell.values().removeIf(millis -> tickMillis - millis >= REPORT_INTERVAL_MILLIS);
@@ -194,6 +195,7 @@ public final class PosteriorDetector implements Detector {
             }
             handledCells.set(first);
             if (layout.isPooled(first / signalCount)) {
+                pauseEndMillis = tickMillis + layout.getScanPauseMillis();
                 IntStream.range(layout.getCohortCount(), layout.getFirstPooledScope())
                         .forEach(this::flushSite);
             }
