@@ -244,6 +244,16 @@ final class RobotSession {
         return update != null;
     }
 
+    /**
+     * Sends a heartbeat if TCP has no acknowledgement of the previous message yet. If that message is lost, the robot's kernel then
+     * reports the gap after one round trip. A lone packet is retransmitted only after a further 200 ms or more.
+     */
+    void sendLossProbe(long nowMillis) {
+        if (connection.hasUnacknowledgedData()) {
+            sendAcknowledgement(nowMillis);
+        }
+    }
+
     /** A changed directive shares a packet with the answer to the next frame, or with the next heartbeat. */
     void checkDirective() {
         directiveOutdated = directives.isOutdated(shard.getView(), placement);

@@ -6,7 +6,9 @@ import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.PauseDetector;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +28,20 @@ final class Shard {
 
     private static final long MAX_CHANGE_DELAY_MILLIS = 400;
 
+    /** By then, the robots that are near have acknowledged a withdrawal, and need no loss probe. See journal/gateway-cpu.md. */
+    private static final long LOSS_PROBE_DELAY_MILLIS = 20;
+
     private final EventLoop eventLoop;
     private final GatewayServices services;
     private final Set<RobotSession> sessions = new LinkedHashSet<>();
     private final GrantIssuer grantIssuer;
     private final PauseDetector pauseDetector;
     private final DeadlineTimer remainingChangesTimer;
+    private final DeadlineTimer lossProbeTimer;
     private final DialPacer dialPacer;
+
+    /** The sessions that have sent a withdrawal since the last loss probes. */
+    private final List<RobotSession> unprobedSessions = new ArrayList<>();
 
     /** A copy of {@link #sessions}, or null after a change. The cache misses of a loop overlap only in an array. */
     private RobotSession @Nullable [] sessionArray;
@@ -48,6 +57,7 @@ final class Shard {
         this.grantIssuer = new GrantIssuer(eventLoop, services);
         this.pauseDetector = new PauseDetector(eventLoop);
         this.remainingChangesTimer = new DeadlineTimer(eventLoop, this::sendRemainingChanges);
+        this.lossProbeTimer = new DeadlineTimer(eventLoop, this::sendLossProbes);
         this.dialPacer = new DialPacer(eventLoop);
         this.majorityLossMillis = eventLoop.getTimeMillis();
         eventLoop.scheduleRepeating(SCAN_PERIOD, this::scanSessions);
@@ -141,6 +151,9 @@ final class Shard {
         int withdrawalCount = sendWithdrawals(false);
         services.metrics().fanOut().record(eventLoop.getNanoTime() - startNanos, TimeUnit.NANOSECONDS);
         withdrawalCount += sendWithdrawals(true);
+        if (withdrawalCount > 0 && !lossProbeTimer.isPending()) {
+            lossProbeTimer.setDelay(LOSS_PROBE_DELAY_MILLIS);
+        }
         if (!remainingChangesTimer.isPending()) {
             remainingChangesTimer.setDelay(
                     Math.min(MAX_CHANGE_DELAY_MILLIS, (long) (CHANGE_DELAY_MILLIS_PER_WITHDRAWAL * withdrawalCount)));
@@ -152,9 +165,17 @@ final class Shard {
         for (RobotSession session : getSessionArray()) {
             if (session.isStandby() == standby && session.sendWithdrawal()) {
                 withdrawalCount++;
+                unprobedSessions.add(session);
             }
         }
         return withdrawalCount;
+    }
+
+    private void sendLossProbes() {
+        for (RobotSession session : unprobedSessions) {
+            session.sendLossProbe(eventLoop.getTimeMillis());
+        }
+        unprobedSessions.clear();
     }
 
     private void sendRemainingChanges() {

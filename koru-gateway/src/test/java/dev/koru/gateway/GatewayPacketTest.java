@@ -8,6 +8,7 @@ import dev.koru.protocol.wire.ClusterAddresses;
 import dev.koru.protocol.wire.ClusterSettings;
 import dev.koru.protocol.wire.FleetChange;
 import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.Hello;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.SequenceRange;
@@ -133,6 +134,29 @@ class GatewayPacketTest {
                         .getLastUpdate()
                         .getDirective()
                         .getStamp());
+    }
+
+    @Test
+    void sendsALossProbeOnlyBehindAWithdrawalThatHasNotArrived() {
+        GatewayFixture.Robot reachable = connectStandbysBeyondTheBurst().get(0);
+        fixture.publishAssignments(true);
+        fixture.runForMillis(1000);
+        robot.sendFrame(ReportFrame.newBuilder().setAcknowledgementRequested(true));
+        fixture.runForMillis(50);
+        robot.messages.clear();
+        reachable.messages.clear();
+        fixture.simulation.getNetwork().partition(List.of("gateway"), List.of("canary"));
+
+        fixture.publishAssignments(false);
+        fixture.simulation.getNetwork().heal();
+        fixture.runForMillis(1000);
+
+        assertThat(robot.messages)
+                .extracting(GatewayMessage::getBodyCase)
+                .containsExactly(GatewayMessage.BodyCase.DIRECTIVE_UPDATE, GatewayMessage.BodyCase.ACKNOWLEDGEMENT);
+        assertThat(reachable.messages)
+                .extracting(GatewayMessage::getBodyCase)
+                .containsExactly(GatewayMessage.BodyCase.DIRECTIVE_UPDATE);
     }
 
     @Test

@@ -11,6 +11,7 @@ import dev.koru.security.Identity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
@@ -102,6 +103,15 @@ final class NettyConnection<I, O extends MessageLite> extends SimpleChannelInbou
     @Override
     public boolean isWritable() {
         return open && channelContext != null && channelContext.channel().isWritable();
+    }
+
+    @Override
+    public boolean hasUnacknowledgedData() {
+        return open
+                && channelContext != null
+                && channelContext.channel() instanceof EpollSocketChannel socket
+                && socket.isOpen()
+                && socket.tcpInfo().unacked() > 0;
     }
 
     @Override

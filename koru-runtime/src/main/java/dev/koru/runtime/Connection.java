@@ -24,6 +24,11 @@ public interface Connection<M> {
     /** Returns true if the connection is open and its send queue is below the high-water mark. */
     boolean isWritable();
 
+    /** Returns true if the transport has sent data that it may have to retransmit, and false if it has none or cannot tell. */
+    default boolean hasUnacknowledgedData() {
+        return false;
+    }
+
     /** Queued messages may be lost, and no more are received. {@link ConnectionListener#onClose} runs in a later task. */
     void close();
 

@@ -22,6 +22,11 @@ public abstract class ForwardingConnection<M> implements Connection<M> {
     }
 
     @Override
+    public boolean hasUnacknowledgedData() {
+        return getDelegate().hasUnacknowledgedData();
+    }
+
+    @Override
     public void close() {
         getDelegate().close();
     }

@@ -103,6 +103,11 @@ final class SimulatedConnection<I extends MessageLite, O extends MessageLite> im
     }
 
     @Override
+    public boolean hasUnacknowledgedData() {
+        return open && inFlightBytes > 0;
+    }
+
+    @Override
     public void close() {
         if (closed) {
             return;
