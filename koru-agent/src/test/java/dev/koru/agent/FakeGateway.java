@@ -105,6 +105,7 @@ public final class FakeGateway {
         Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder()
                 .setPing(cluster.answersPings ? frame.getPing() : 0)
                 .setDegraded(degraded)
+                .setAcknowledgementDelayMillis(cluster.permittedAcknowledgementDelayMillis)
                 .setSummaryPeriodMillis(cluster.summaryPeriodMillis);
         if (degraded) {
             healthySinceMillis = eventLoop.getTimeMillis();
@@ -168,7 +169,7 @@ public final class FakeGateway {
         }
 
         private void scheduleHeartbeat() {
-            heartbeatTimer.setDelay(standby ? STANDBY_HEARTBEAT_MILLIS : HEARTBEAT_MILLIS);
+            heartbeatTimer.setDelay(standby ? STANDBY_HEARTBEAT_MILLIS : HEARTBEAT_MILLIS + cluster.permittedAcknowledgementDelayMillis);
         }
 
         /** Keeps the session clock of a real gateway, up to the first frame after each Hello. */

@@ -49,6 +49,7 @@ final class RobotSession {
     private final Shard shard;
     private final DirectiveTracker directives;
     private final boolean acknowledgesOnRequest;
+    private final boolean acceptsAcknowledgementDelay;
     private final boolean countsActivations;
     private ReportForwarder forwarder;
     private FleetView.Placement placement;
@@ -64,6 +65,9 @@ final class RobotSession {
     /** An active session closes after a pause of the gateway that ended later than this. */
     private long pauseCutoffMillis;
 
+    /** The delay that the robot has been told, which postpones the heartbeat. */
+    private int acknowledgementDelayMillis;
+
     private long sendTimeMillis;
     private long receiveTimeMillis;
     private boolean superseded;
@@ -77,6 +81,7 @@ final class RobotSession {
         this.countsActivations = hello.getCapabilitiesList().contains(Capability.CAPABILITY_ACTIVATIONS);
         this.directives = new DirectiveTracker(hello, shard.getView(), placement);
         this.acknowledgesOnRequest = hello.getAcknowledgeOnRequest();
+        this.acceptsAcknowledgementDelay = hello.getAcceptsAcknowledgementDelay();
         this.pauseCutoffMillis = shard.getEventLoop().getTimeMillis();
         this.decoder = new FrameDecoder(pauseCutoffMillis);
         this.forwarder = new ReportForwarder(this, shard, placement, hello.getBootId());
@@ -147,6 +152,7 @@ final class RobotSession {
                 - (hello.hasSessionMillis() ? decoder.getTransitMillis(hello.getSessionMillis(), nowMillis) : 0));
         sendTimeMillis = nowMillis;
         receiveTimeMillis = nowMillis;
+        acknowledgementDelayMillis = 0;
         boolean demoted = !standby && hello.getStandby();
         if (standby && !hello.getStandby()) {
             // This Hello and the frames behind it may have waited in the socket during a pause that has just ended.
@@ -309,11 +315,14 @@ final class RobotSession {
         sendOutdatedDirective();
         DegradationReason reason = findDegradation(nowMillis);
         sentDegraded = canOtherGatewayHelp(reason);
+        acknowledgementDelayMillis =
+                acceptsAcknowledgementDelay && !standby ? shard.getView().getAcknowledgementDelayMillis() : 0;
         Acknowledgement.Builder acknowledgement = forwarder
                 .drainAcknowledgement(nowMillis)
                 .setLeaseNonce(forwarder.getLease().takeRenewal(shard.getConfirmedRound()))
                 .setSessionMillis(decoder.getSessionMillis(nowMillis))
                 .setSummaryPeriodMillis(shard.getView().getSummaryPeriodMillis())
+                .setAcknowledgementDelayMillis(acknowledgementDelayMillis)
                 .setHealthySeconds((int) (getHealthyMillis(nowMillis) / 1000))
                 .setPing(ping)
                 .setDegradationReason(reason)
@@ -373,7 +382,7 @@ final class RobotSession {
             return silenceMillis >= HEARTBEAT_MILLIS;
         }
         boolean degraded = servesAllSites ? hasEarlierGeneration() : isDegraded(nowMillis);
-        return silenceMillis >= ON_REQUEST_HEARTBEAT_MILLIS || sentDegraded != degraded;
+        return silenceMillis >= ON_REQUEST_HEARTBEAT_MILLIS + acknowledgementDelayMillis || sentDegraded != degraded;
     }
 
     /** Returns true after a pause of this gateway that made the robot close the connection. */

@@ -3,6 +3,7 @@ package dev.koru.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.protocol.RevertOrders;
+import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.ClusterAddresses;
 import dev.koru.protocol.wire.ClusterSettings;
@@ -138,38 +139,54 @@ class GatewayPacketTest {
 
     @Test
     void sendsALossProbeOnlyBehindAWithdrawalThatHasNotArrived() {
-        GatewayFixture.Robot reachable = connectStandbysBeyondTheBurst().get(0);
-        fixture.publishAssignments(true);
-        fixture.runForMillis(1000);
-        robot.sendFrame(ReportFrame.newBuilder().setAcknowledgementRequested(true));
-        fixture.runForMillis(50);
         robot.messages.clear();
-        reachable.messages.clear();
-        fixture.simulation.getNetwork().partition(List.of("gateway"), List.of("canary"));
+        fixture.publishAssignments(false);
+        fixture.publishAssignments(true);
+        assertThat(robot.messages).hasSize(2).allMatch(GatewayMessage::hasDirectiveUpdate);
+        robot.messages.clear();
 
+        fixture.simulation.getNetwork().partition(List.of("gateway"), List.of("canary"));
         fixture.publishAssignments(false);
         fixture.simulation.getNetwork().heal();
-        fixture.runForMillis(1000);
+        fixture.runForMillis(50);
 
         assertThat(robot.messages)
                 .extracting(GatewayMessage::getBodyCase)
                 .containsExactly(GatewayMessage.BodyCase.DIRECTIVE_UPDATE, GatewayMessage.BodyCase.ACKNOWLEDGEMENT);
-        assertThat(reachable.messages)
-                .extracting(GatewayMessage::getBodyCase)
-                .containsExactly(GatewayMessage.BodyCase.DIRECTIVE_UPDATE);
     }
 
     @Test
     void largeFleetGetsTheLongerSummaryPeriod() {
         GatewayFixture.Robot robot = fixture.connectRobot("control");
         robot.waitForHeartbeat();
-        addRobots(FleetView.LARGE_FLEET_ROBOT_COUNT);
+        addRobots(RobotLimits.LARGE_FLEET_ROBOT_COUNT);
         robot.waitForHeartbeat();
 
         assertThat(robot.getAcknowledgements())
                 .extracting(Acknowledgement::getSummaryPeriodMillis)
                 .startsWith(0)
                 .endsWith(2000);
+    }
+
+    @Test
+    void largeFleetDelaysTheHeartbeatsOfOnlyTheRobotsThatAcceptIt() {
+        GatewayFixture.Robot accepting =
+                fixture.connectAgent("control", Hello.newBuilder().setAcceptsAcknowledgementDelay(true));
+        addRobots(RobotLimits.LARGE_FLEET_ROBOT_COUNT);
+        fixture.runForMillis(50);
+        List.of(robot, accepting)
+                .forEach(sender -> sender.sendFrame(ReportFrame.newBuilder().setAcknowledgementRequested(true)));
+
+        fixture.runForMillis(4200);
+        assertThat(robot.getAcknowledgements())
+                .extracting(Acknowledgement::getAcknowledgementDelayMillis)
+                .containsExactly(0, 0);
+        assertThat(accepting.getAcknowledgements())
+                .extracting(Acknowledgement::getAcknowledgementDelayMillis)
+                .containsExactly(2000);
+
+        fixture.runForMillis(350);
+        assertThat(accepting.getAcknowledgements()).hasSize(2);
     }
 
     private List<GatewayFixture.Robot> connectStandbysBeyondTheBurst() {

@@ -67,6 +67,7 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
     private final SessionClock sessionClock = new SessionClock();
     private Hello hello = Hello.getDefaultInstance();
     private long requestMillis;
+    private int acknowledgementDelayMillis;
     private long shortestRoundTripMillis = Long.MAX_VALUE;
     private boolean awaitingDirective;
     private boolean overdue;
@@ -167,6 +168,7 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
         sessionClock.restartClock(eventLoop.getTimeMillis());
         hello = next.setObeysRevertOrders(true)
                 .setAcknowledgeOnRequest(true)
+                .setAcceptsAcknowledgementDelay(true)
                 .addAllHeldOrders(takeUnsentOrders(heldOrders, ReportFrame.newBuilder()))
                 .build();
         robotGeneration = hello.getHighestStamp().getGeneration();
@@ -231,7 +233,13 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
             responseTimer.cancel();
             overdue = false;
         }
-        silenceTimer.setDelay(isStandby() ? STANDBY_SILENCE_TIMEOUT_MILLIS : ACTIVE_SILENCE_TIMEOUT_MILLIS);
+        if (message.hasAcknowledgement()) {
+            acknowledgementDelayMillis = RobotLimits.getAcknowledgementDelayMillis(message.getAcknowledgement());
+        }
+        silenceTimer.setDelay(
+                isStandby()
+                        ? STANDBY_SILENCE_TIMEOUT_MILLIS
+                        : ACTIVE_SILENCE_TIMEOUT_MILLIS + acknowledgementDelayMillis);
         sessionClock.recordReading(message.getAcknowledgement().getSessionMillis(), eventLoop.getTimeMillis());
         if (message.hasAcknowledgement()) {
             degraded = message.getAcknowledgement().getDegraded();

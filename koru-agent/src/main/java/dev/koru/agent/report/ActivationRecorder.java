@@ -65,6 +65,7 @@ public final class ActivationRecorder {
     private long bootId;
     private int cohortNumber;
     private long saveMillis;
+    private long contactTimeoutMillis = SAVE_PERIOD_MILLIS;
     private boolean saved;
     private boolean supported;
 
@@ -106,6 +107,11 @@ public final class ActivationRecorder {
         supported = true;
     }
 
+    /** Declares that acknowledgements are {@code delayMillis} further apart than usual. */
+    void setAcknowledgementDelay(int delayMillis) {
+        contactTimeoutMillis = SAVE_PERIOD_MILLIS + delayMillis;
+    }
+
     public void setCohort(int newCohortNumber) {
         cohortNumber = newCohortNumber;
     }
@@ -129,7 +135,7 @@ public final class ActivationRecorder {
         if (lacksContact()) {
             savePeriods();
         } else if (!saveTimer.isPending()) {
-            saveTimer.setDelay(SAVE_PERIOD_MILLIS);
+            saveTimer.setDelay(contactTimeoutMillis);
         }
     }
 
@@ -170,7 +176,7 @@ public final class ActivationRecorder {
     }
 
     private boolean lacksContact() {
-        return contact != null && eventLoop.getTimeMillis() - contact.endMillis() > SAVE_PERIOD_MILLIS;
+        return contact != null && eventLoop.getTimeMillis() - contact.endMillis() > contactTimeoutMillis;
     }
 
     /** Opens a period from the last contact on, unless the running model has one. */

@@ -187,6 +187,11 @@ final class BlockPacer {
         return limited && isInSlowStart();
     }
 
+    /** Returns true if a block waits for the budget of the next sample. */
+    boolean isLimited() {
+        return limited;
+    }
+
     /** Returns true if the robot should send fewer summaries. */
     boolean isSaturated() {
         return sampleTimeMillis < saturatedUntilMillis;

@@ -92,6 +92,7 @@ public final class FrameSender {
     private boolean pingAnswered;
     private boolean frameRequired;
     private long acknowledgementDueMillis = Long.MIN_VALUE;
+    private int acknowledgementDelayMillis;
     private FrameEncoder encoder = new FrameEncoder(0);
     private RobotStatus installation = RobotStatus.getDefaultInstance();
     private int summaryPeriodMillis = RobotLimits.SUMMARY_PERIOD_MILLIS;
@@ -140,6 +141,7 @@ public final class FrameSender {
         sentSummaryCount = 0;
         statusSent = false;
         pingAnswered = false;
+        acknowledgementDelayMillis = 0;
         activations.onConnected();
         long nowMillis = eventLoop.getTimeMillis();
         encoder = new FrameEncoder(nowMillis);
@@ -188,6 +190,8 @@ public final class FrameSender {
         acknowledgement.getRangesList().forEach(spool::acknowledgeRange);
         lastContactMillis = eventLoop.getTimeMillis();
         encoder.onAcknowledgement(acknowledgement, lastContactMillis);
+        acknowledgementDelayMillis = RobotLimits.getAcknowledgementDelayMillis(acknowledgement);
+        activations.setAcknowledgementDelay(acknowledgementDelayMillis);
         summaryPeriodMillis = Math.max(
                 RobotLimits.SUMMARY_PERIOD_MILLIS,
                 Math.min(RobotLimits.MAX_SUMMARY_PERIOD_MILLIS, acknowledgement.getSummaryPeriodMillis()));
@@ -303,7 +307,7 @@ public final class FrameSender {
                 || frameRequired
                 || nowMillis >= getHeartbeatTimeMillis()) {
             if (frameRequired
-                    || nowMillis >= acknowledgementDueMillis
+                    || nowMillis >= acknowledgementDueMillis + (pacer.isLimited() ? 0 : acknowledgementDelayMillis)
                     || (pacer.needsSample() && frame.getSummariesCount() > 0)) {
                 frame.setAcknowledgementRequested(true);
                 pacer.recordPing(nowMillis);

@@ -97,6 +97,27 @@ class SummaryTest extends SingleRobotFixture {
                 .containsExactly(2000, 2000, 2000, 2000, 2000, 100);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2000, 60_000})
+    void acknowledgementDelayHalvesTheRequestsExceptForAFirstEvent(int permittedDelayMillis) {
+        cluster.summaryPeriodMillis = 2000;
+        cluster.permittedAcknowledgementDelayMillis = permittedDelayMillis;
+        robot.submitReports(NORMAL_REPORT, 20);
+        robot.submitReports(new HealthReport(100, true, 1, 0, 0, 0, 0), 1);
+        deliverFrames();
+        cluster.frames.clear();
+        int handshakeCount = cluster.handshakeCount;
+
+        robot.submitReports(NORMAL_REPORT, 8);
+        robot.submitReports(new HealthReport(100, true, 0, 0, 1, 0, 0), 1);
+        deliverFrames();
+
+        assertThat(cluster.frames)
+                .extracting(ReportFrame::getAcknowledgementRequested)
+                .containsExactly(false, true, false, true, true);
+        assertThat(cluster.handshakeCount).isEqualTo(handshakeCount);
+    }
+
     @Test
     void stopSignalHasAStatusThatEndsTheCandidate() {
         activateCandidate();

@@ -1,6 +1,7 @@
 package dev.koru.protocol.report;
 
 import dev.koru.protocol.Components;
+import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.ReportBlock;
 
 /** What one robot may send. The gateway closes a connection that exceeds a limit. */
@@ -45,12 +46,23 @@ public final class RobotLimits {
     /** A frame's answer must arrive well within {@link #SILENCE_TIMEOUT_MILLIS} of the previous one. */
     public static final int MAX_SUMMARY_PERIOD_MILLIS = 2000;
 
+    /** From this size of the inventory on, gateways ask for the longest summary period and acknowledgement delay. */
+    public static final int LARGE_FLEET_ROBOT_COUNT = 100_000;
+
+    /** The most that a gateway can add to the 2 s between two acknowledgements. */
+    public static final int MAX_ACKNOWLEDGEMENT_DELAY_MILLIS = 2000;
+
     private static final int BLOCK_OVERHEAD_BYTES = 256;
 
     /** A robot closes its active connection after this long without a message. */
     public static final long SILENCE_TIMEOUT_MILLIS = 3000;
 
     private RobotLimits() {}
+
+    /** Returns the delay that {@code acknowledgement} permits, within its limits. */
+    public static int getAcknowledgementDelayMillis(Acknowledgement acknowledgement) {
+        return Math.max(0, Math.min(MAX_ACKNOWLEDGEMENT_DELAY_MILLIS, acknowledgement.getAcknowledgementDelayMillis()));
+    }
 
     public static int getBlockCost(ReportBlock block) {
         return BLOCK_OVERHEAD_BYTES + block.getReports().size();

@@ -20,9 +20,10 @@ public final class DisruptionTracker {
     private record Sample(long timeMillis, FleetCounters counters, long electionCount) {}
 
     private final long threshold;
+    private final long staleMillis;
     private final Consumer<Disruption> listener;
     private final List<Disruption> disruptions = new ArrayList<>();
-    /** The samples of the last {@link WorkerProtocol#STALE_MILLIS}, and one before. */
+    /** The samples of the last {@link #staleMillis}, and one before. */
     private final Deque<Sample> recentSamples = new ArrayDeque<>();
 
     private @Nullable Sample baseline;
@@ -34,6 +35,7 @@ public final class DisruptionTracker {
     /** {@code listener} receives each disruption once it has ended. */
     public DisruptionTracker(int robotCount, Consumer<Disruption> listener) {
         threshold = Math.max(MIN_THRESHOLD, robotCount / 100);
+        staleMillis = WorkerProtocol.getStaleMillis(robotCount);
         this.listener = listener;
     }
 
@@ -42,7 +44,7 @@ public final class DisruptionTracker {
         Sample sample = new Sample(timeMillis, counters, electionCount);
         Sample earlier = recentSamples.isEmpty() ? sample : recentSamples.getFirst();
         recentSamples.addLast(sample);
-        while (timeMillis - recentSamples.getFirst().timeMillis() > WorkerProtocol.STALE_MILLIS) {
+        while (timeMillis - recentSamples.getFirst().timeMillis() > staleMillis) {
             recentSamples.removeFirst();
         }
         boolean stale = counters.getStaleRobotCount() > threshold;
@@ -50,7 +52,7 @@ public final class DisruptionTracker {
         boolean dialing = counters.getGatewayDialCount() - earlier.counters().getGatewayDialCount() > threshold;
         if (baseline == null && (stale || losing)) {
             baseline = earlier;
-            startMillis = stale ? timeMillis - WorkerProtocol.STALE_MILLIS : timeMillis;
+            startMillis = stale ? timeMillis - staleMillis : timeMillis;
             lastStaleMillis = startMillis;
             peakStaleCount = 0;
         }

@@ -45,6 +45,7 @@ final class RobotDriver implements RobotHost {
     private final CountedFlag offlineOnCandidate;
     private final CountedFlag draining;
     private final CountedFlag stale;
+    private final long staleMillis;
     private RobotProcess process;
     private boolean awaitingConnection = true;
     private boolean inStorm;
@@ -82,6 +83,7 @@ final class RobotDriver implements RobotHost {
         offlineOnCandidate = new CountedFlag(metrics.offlineCandidateRobots);
         draining = new CountedFlag(metrics.drainingRobots);
         stale = new CountedFlag(metrics.staleRobots);
+        staleMillis = WorkerProtocol.getStaleMillis(factory.model().getLayout().getRobotCount());
         process = new RobotProcess(machine);
         connecting.setValue(true);
     }
@@ -269,7 +271,7 @@ final class RobotDriver implements RobotHost {
         connected.setValue(robot.isConnected());
         connecting.setValue(awaitingConnection);
         stale.setValue(robot.isLinkUp()
-                && machine.sharedLoop().getTimeMillis() - acknowledgedMillis > WorkerProtocol.STALE_MILLIS);
+                && machine.sharedLoop().getTimeMillis() - acknowledgedMillis > staleMillis);
         draining.setValue(hasBacklog && robot.isLinkUp());
         offlineOnCandidate.setValue(onCandidate.isSet() && !robot.isLinkUp());
     }

@@ -1,6 +1,7 @@
 package dev.koru.simulator.worker;
 
 import com.google.protobuf.ByteString;
+import dev.koru.protocol.report.RobotLimits;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.runtime.Port;
 import dev.koru.runtime.Service;
@@ -17,10 +18,15 @@ public final class WorkerProtocol {
             Port.CONTROLLER, WorkerMessage.parser(), MAX_MESSAGE_BYTES, CoordinatorMessage.parser(), MAX_MESSAGE_BYTES);
     public static final String COORDINATOR_NAME = "simulator";
     public static final int HISTOGRAM_DIGITS = 2;
-    /** A robot whose link is up is stale this long after the last acknowledgement of a summary. */
-    public static final long STALE_MILLIS = 3_000;
+    private static final long STALE_MILLIS = 3_000;
 
     private WorkerProtocol() {}
+
+    /** A robot whose link is up is stale this long after the last acknowledgement of a summary, which is 1 s after the next was due. */
+    public static long getStaleMillis(int robotCount) {
+        return STALE_MILLIS
+                + (robotCount >= RobotLimits.LARGE_FLEET_ROBOT_COUNT ? RobotLimits.MAX_ACKNOWLEDGEMENT_DELAY_MILLIS : 0);
+    }
 
     /** Returns the address of a coordinator that listens on {@code port}. */
     public static NodeAddress createAddress(String host, int port) {
