@@ -267,6 +267,12 @@ public final class Agent {
                         .filter(source -> !source.attribution().getAmbiguous())
                         .map(ReportSource::modelId)
                         .toList());
+        if (report.hasEvents()) {
+            evaluateGuards(report, endMillis, sources);
+        }
+    }
+
+    private void evaluateGuards(HealthReport report, long endMillis, Map<String, ReportSource> sources) {
         sources.forEach((name, source) -> {
             if (!source.attribution().getAmbiguous()) {
                 components

@@ -53,6 +53,9 @@ final class ComponentSet {
     /** False while the cluster's gateways may reject a status or a summary with several components. */
     private boolean clusterCapable;
 
+    /** Lets the reports of a robot with only the main component bypass {@link #components}. */
+    private boolean hasFurtherComponents;
+
     private boolean started;
     private boolean stopped;
 
@@ -137,7 +140,7 @@ final class ComponentSet {
     }
 
     List<RevertOrder> listHeldOrders() {
-        if (components.size() == 1) {
+        if (!hasFurtherComponents) {
             return main.getSupervisor().getState().getHeldOrdersList();
         }
         List<RevertOrder> orders = new ArrayList<>();
@@ -149,6 +152,9 @@ final class ComponentSet {
 
     /** Applies {@code findSource} to the name and the attributor of each component that the cluster hears of. */
     Map<String, ReportSource> collectSources(BiFunction<String, ReportAttributor, ReportSource> findSource) {
+        if (!hasFurtherComponents) {
+            return Map.of(Components.MAIN, findSource.apply(Components.MAIN, main.getAttributor()));
+        }
         Map<String, ReportSource> sources = new TreeMap<>();
         for (String name : getPublishedNames()) {
             sources.put(
@@ -185,7 +191,7 @@ final class ComponentSet {
     }
 
     private RobotStatus combineStatuses(Function<Component, RobotStatus> getStatus, Set<String> names) {
-        if (components.size() == 1) {
+        if (!hasFurtherComponents) {
             return getStatus.apply(main);
         }
         RobotStatus.Builder status = getStatus.apply(main).toBuilder();
@@ -238,6 +244,7 @@ final class ComponentSet {
                 arbiter);
         Component component = new Component(eventLoop, random, config, componentPorts, listener);
         components.put(name, component);
+        hasFurtherComponents |= !name.equals(Components.MAIN);
         if (started) {
             component.getSupervisor().start();
         }

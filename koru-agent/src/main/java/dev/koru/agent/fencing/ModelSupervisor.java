@@ -203,7 +203,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         ports.storage().saveState(state.getState(), onDurable);
     }
 
-    /** Passes a report that counts for {@code modelId} to the local guards. */
+    /** Passes a report with events that counts for {@code modelId} to the local guards. */
     public void evaluateGuards(HealthReport report, long modelId, long endMillis) {
         if (!stopped && holds.addReport(report, modelId, endMillis)) {
             reconcile();

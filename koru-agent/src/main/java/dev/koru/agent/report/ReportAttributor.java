@@ -99,7 +99,7 @@ public final class ReportAttributor {
                 || (digest == null
                         && runningDigest == null
                         && context.endMillis() <= lossMillis + LOSS_REPORT_DELAY_MILLIS);
-        if (nearLoss && hasEvents(report)) {
+        if (nearLoss && report.hasEvents()) {
             return createSource(lostModelId);
         }
         if (digest == null) {
@@ -159,10 +159,5 @@ public final class ReportAttributor {
 
     private static boolean spansSwitch(ReportContext context, long timeMillis) {
         return context.startMillis() + MAX_SWITCH_DELAY_MILLIS < timeMillis && timeMillis <= context.endMillis();
-    }
-
-    private static boolean hasEvents(HealthReport report) {
-        return report.stuckCount() + report.safetyStopCount() + report.takeoverCount() + report.pickFailureCount() > 0
-                || report.readings().stream().anyMatch(reading -> reading.isCounter() && reading.value() > 0);
     }
 }

@@ -10,6 +10,9 @@ public record ReportSource(long modelId, Attribution attribution) {
     /** Returns the source of reports that count for several components. {@code sources} has each one's own, by its wire name. */
     public static ReportSource combine(Map<String, ReportSource> sources) {
         ReportSource main = sources.getOrDefault(Components.MAIN, ofModel(0));
+        if (sources.size() == 1 && sources.containsKey(Components.MAIN)) {
+            return main;
+        }
         Attribution.Builder combined = main.attribution.toBuilder();
         new TreeMap<>(sources)
                 .tailMap(Components.MAIN, false)

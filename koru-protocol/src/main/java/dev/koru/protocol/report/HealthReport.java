@@ -49,6 +49,16 @@ public record HealthReport(
                 List.of());
     }
 
+    /** Returns whether a built-in incident or a named counter has an event. */
+    public boolean hasEvents() {
+        for (int index = 0; index < readings.size(); index++) {
+            if (readings.get(index).isCounter() && readings.get(index).value() > 0) {
+                return true;
+            }
+        }
+        return stuckCount + safetyStopCount + takeoverCount + pickFailureCount > 0;
+    }
+
     public HealthReport withIntervalMillis(int newIntervalMillis) {
         return new HealthReport(
                 newIntervalMillis,
