@@ -169,7 +169,10 @@ public final class FakeGateway {
         }
 
         private void scheduleHeartbeat() {
-            heartbeatTimer.setDelay(standby ? STANDBY_HEARTBEAT_MILLIS : HEARTBEAT_MILLIS + cluster.permittedAcknowledgementDelayMillis);
+            heartbeatTimer.setDelay(
+                    standby
+                            ? STANDBY_HEARTBEAT_MILLIS
+                            : HEARTBEAT_MILLIS + cluster.permittedAcknowledgementDelayMillis);
         }
 
         /** Keeps the session clock of a real gateway, up to the first frame after each Hello. */

@@ -270,8 +270,7 @@ final class RobotDriver implements RobotHost {
         awaitingConnection &= isConnecting();
         connected.setValue(robot.isConnected());
         connecting.setValue(awaitingConnection);
-        stale.setValue(robot.isLinkUp()
-                && machine.sharedLoop().getTimeMillis() - acknowledgedMillis > staleMillis);
+        stale.setValue(robot.isLinkUp() && machine.sharedLoop().getTimeMillis() - acknowledgedMillis > staleMillis);
         draining.setValue(hasBacklog && robot.isLinkUp());
         offlineOnCandidate.setValue(onCandidate.isSet() && !robot.isLinkUp());
     }
