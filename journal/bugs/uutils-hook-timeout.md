@@ -36,6 +36,9 @@ restarted the old model's program. But a timeout already kills that program, and
 before it reports the failure. A declined switch has changed nothing, and the programs of a failed `safe_stop` may still stop the robot, so those stay.
 If the supervisor is itself killed during that scan, the group is already stopped, but a detached program can escape.
 
+**The watchdog's hook.** The same race remained in a watchdog that was killed just as it began its revert. In one of four runs of `HookSwitchTest` on a loaded machine, its `activate` ran on without a timeout,
+and could have undone a later switch. Every watchdog now has a supervisor id too. Like a supervisor, it exits with its first successful hook, so that hook's programs stay.
+
 **Ignored signals.** Under `nohup`, the watchdog's hooks ignored SIGHUP. GNU's `timeout` had hidden that for the others. Neither the JVM nor a shell can restore a signal that was
 ignored at its start. An interactive Bash restores SIGHUP alone, but competes for the terminal, and JNA needs a writable directory for its library. Hooks now start through
 `env --default-signal`. Where `env` lacks that option (GNU before 8.31, uutils 0.0.17), they inherit what the agent ignores, which under systemd is nothing.

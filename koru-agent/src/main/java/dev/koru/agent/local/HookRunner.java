@@ -89,11 +89,9 @@ public final class HookRunner {
         arguments.addAll(command);
         Execution execution = new Execution(command.get(0), onExit);
         try {
-            ProcessBuilder builder =
-                    createProcessBuilder(BashScripts.createCommand(PROCESS_NAME, SCRIPT_NAMES, arguments), variables);
-            builder.environment()
-                    .put(ProcessTrees.SUPERVISOR_ID_VARIABLE, UUID.randomUUID().toString());
-            Process process = builder.start();
+            Process process = createProcessBuilder(
+                            BashScripts.createCommand(PROCESS_NAME, SCRIPT_NAMES, arguments), variables)
+                    .start();
             execution.process = process;
             process.getOutputStream().close();
             process.onExit().thenRun(() -> execution.finish(process.exitValue(), "exit code " + process.exitValue()));
@@ -169,7 +167,8 @@ public final class HookRunner {
         builder.environment().keySet().removeAll(NOTIFICATION_VARIABLES);
         // With an id that the agent has inherited, the kill of a hook would include the agent.
         builder.environment().remove(ProcessTrees.RUN_ID_VARIABLE);
-        builder.environment().remove(ProcessTrees.SUPERVISOR_ID_VARIABLE);
+        builder.environment()
+                .put(ProcessTrees.SUPERVISOR_ID_VARIABLE, UUID.randomUUID().toString());
         return builder;
     }
 

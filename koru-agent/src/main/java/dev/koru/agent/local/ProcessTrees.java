@@ -22,7 +22,7 @@ final class ProcessTrees {
     /** Unique to one run of a hook, so it identifies a program that has lost its parent and left the process group. */
     static final String RUN_ID_VARIABLE = "KORU_HOOK_RUN_ID";
 
-    /** Unique to one supervisor, so it identifies the process groups that a starting one creates between a scan and its kill. */
+    /** Unique to one supervisor or watchdog, so it identifies the processes that this forks between a scan and its kill. */
     static final String SUPERVISOR_ID_VARIABLE = "KORU_HOOK_SUPERVISOR_ID";
 
     /** The run id as a soft limit that Linux does not enforce, which a program keeps if it gets a new environment. */

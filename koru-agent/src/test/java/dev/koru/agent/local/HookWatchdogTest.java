@@ -63,6 +63,30 @@ class HookWatchdogTest {
         assertThat(directory.toFile().list()).contains("activated", "stopped");
     }
 
+    /** The program is like a shell that the watchdog forks during its kill: detached, and without a run id. */
+    @Test
+    @Timeout(60)
+    void cancellationKillsAProcessThatHasOnlyTheSupervisorId() throws Exception {
+        String script =
+                "(ulimit -S -x hard; env -u KORU_HOOK_RUN_ID setsid -f sh -c 'echo $$ >id; mv id program; exec sleep 90'); sleep 90";
+        Hooks hooks = new Hooks(List.of(), List.of("true"), List.of("bash", "-c", script), 90);
+        HookWatchdog watchdog = new HookWatchdog(new HookRunner(null, Components.MAIN, hooks, directory, directory));
+        watchdog.scheduleRevert(null, Optional.empty(), 1, 0);
+        Path idFile = directory.resolve("program");
+        while (!Files.exists(idFile)) {
+            Thread.sleep(10);
+        }
+
+        watchdog.cancelRevert();
+
+        // A zombie has no working directory.
+        Path workingDirectory = Path.of("/proc", Files.readString(idFile).strip(), "cwd");
+        for (int attempt = 0; attempt < 3000 && Files.exists(workingDirectory); attempt++) {
+            Thread.sleep(10);
+        }
+        assertThat(workingDirectory).doesNotExist();
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             touch "activated $(cat "$KORU_MODEL_PATH")" | old | activated old
