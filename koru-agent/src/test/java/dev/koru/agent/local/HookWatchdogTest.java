@@ -84,7 +84,7 @@ class HookWatchdogTest {
         for (int attempt = 0; attempt < 3000 && Files.exists(workingDirectory); attempt++) {
             Thread.sleep(10);
         }
-        assertThat(workingDirectory).doesNotExist();
+        assertThat(Files.exists(workingDirectory)).isFalse();
     }
 
     @ParameterizedTest
