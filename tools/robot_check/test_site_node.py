@@ -1,6 +1,6 @@
 """A site node and its robots behind a proxy, which stands for the uplink. A stopped proxy drops all traffic silently.
 
-KORU_SITE_ROBOT_COUNT sets the number of robots, and makes the test wait for the probe's verdict, which takes minutes.
+KORU_SITE_ROBOT_COUNT sets the number of robots, and makes the test reboot them all and wait for the probes' verdicts.
 """
 
 import json
@@ -23,7 +23,8 @@ from harness import (
 )
 
 ROBOT_COUNT = int(os.environ.get("KORU_SITE_ROBOT_COUNT", "6"))
-WAITS_FOR_ROLLBACK = "KORU_SITE_ROBOT_COUNT" in os.environ
+WAITS_FOR_VERDICTS = "KORU_SITE_ROBOT_COUNT" in os.environ
+VERDICT_SECONDS = 1800
 PROXY = {"https_proxy": "http://127.0.0.1:3128", "no_proxy": ""}
 NODE = "site-node"
 MODEL = "promoted"
@@ -38,17 +39,13 @@ class SiteNodeTest(RobotFixture):
         self.start_site()
         self.promote_site_model()
 
-        self.proxy.send_signal(signal.SIGSTOP)
-        self.assertIn(
-            f"keeps {ROBOT_COUNT} robots off {MODEL}", run_koru(f"site revert --directory {NODE} --reason noise")
-        )
-        self.wait_for_models(GOOD_MODEL, "command")
-        self.wait_until(lambda: self.get_node_status()["uplink_down"])
-        self.proxy.send_signal(signal.SIGCONT)
-        self.wait_until(lambda: "page" in self.list_decision_kinds())
+        self.hold_site_on_command()
         run_koru(f"robot release --site {self.robot_id} --reason test")
-        self.wait_for_models(MODEL, "return")
-        self.wait_until(lambda: not self.get_node_status()["holds"])
+        self.wait_for_return("return after the release")
+        if WAITS_FOR_VERDICTS:
+            self.hold_site_on_command()
+            self.wait_for_verdict({"probe_clear"}, time.monotonic())
+            self.wait_for_return("return without an operator")
 
         self.proxy.send_signal(signal.SIGSTOP)
         self.wait_until(lambda: self.get_node_status()["uplink_down"])
@@ -63,10 +60,11 @@ class SiteNodeTest(RobotFixture):
         )
 
         self.node.kill()
-        for name in self.robot_names[:4]:
+        rebooted_names = self.robot_names if WAITS_FOR_VERDICTS else self.robot_names[:4]
+        for name in rebooted_names:
             self.reboot_robot(name)
             self.wait_for_text(Path(f"{name}-control.log"), "running {")
-        self.assertFalse([name for name in self.robot_names[:4] if MODEL in Path(f"{name}-control.log").read_text()])
+        self.assertFalse([name for name in rebooted_names if MODEL in Path(f"{name}-control.log").read_text()])
 
         probe_count = self.list_decision_kinds().count("probe_start")
         page_count = self.list_decision_kinds().count("page")
@@ -75,11 +73,36 @@ class SiteNodeTest(RobotFixture):
         self.wait_until(lambda: self.list_decision_kinds().count("page") > page_count)
         print(f"page: {time.monotonic() - reconnection:.1f} s after the uplink returned")
         self.wait_until(lambda: self.list_decision_kinds().count("probe_start") > probe_count)
-        while WAITS_FOR_ROLLBACK and not {"rollback", "cohort_rollback"} & set(self.list_decision_kinds()):
-            self.assertLess(time.monotonic() - reconnection, 900, run_koru(f"rollout explain {MODEL}"))
-            time.sleep(3)
-        print(f"end: {time.monotonic() - reconnection:.1f} s after the uplink returned")
+        print(f"probe: {time.monotonic() - reconnection:.1f} s after the uplink returned")
+        if WAITS_FOR_VERDICTS:
+            self.wait_for_verdict({"rollback", "cohort_rollback"}, reconnection)
+            self.wait_for_models(GOOD_MODEL, "rollback")
         print(run_koru(f"rollout history {MODEL}"))
+
+    def hold_site_on_command(self) -> None:
+        """Return once the uplink is up again, and the hold has paged and started a probe."""
+        kinds = self.list_decision_kinds()
+        self.proxy.send_signal(signal.SIGSTOP)
+        output = run_koru(f"site revert --directory {NODE} --reason noise")
+        self.assertIn(f"keeps {ROBOT_COUNT} robots off {MODEL}", output)
+        self.wait_for_models(GOOD_MODEL, "command")
+        self.wait_until(lambda: self.get_node_status()["uplink_down"])
+        self.proxy.send_signal(signal.SIGCONT)
+        self.wait_until(lambda: {"page", "probe_start"} <= set(self.list_decision_kinds()[len(kinds) :]))
+        self.wait_until(lambda: json.loads(run_koru("robot holds --json"))["robot_count"] == ROBOT_COUNT)
+
+    def wait_for_return(self, label: str) -> None:
+        self.wait_for_models(MODEL, label)
+        self.wait_until(lambda: not self.get_node_status()["holds"])
+        for name in self.robot_names:
+            self.assertTrue(Path(f"{name}-control.log").read_text().endswith(f"running {MODEL}\n"), name)
+
+    def wait_for_verdict(self, expected_kinds: set[str], reconnection: float) -> None:
+        while not expected_kinds & set(self.list_decision_kinds()):
+            if time.monotonic() - reconnection > VERDICT_SECONDS:
+                self.fail(run_koru(f"rollout explain {MODEL}"))
+            time.sleep(10)
+        print(f"{min(expected_kinds)}: {time.monotonic() - reconnection:.0f} s after the uplink returned", flush=True)
 
     def start_site(self) -> None:
         Path("proxy.conf").write_text("Listen 127.0.0.1\nPort 3128\nMaxClients 1000\nLogLevel Error\n")

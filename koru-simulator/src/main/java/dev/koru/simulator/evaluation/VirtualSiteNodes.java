@@ -1,5 +1,7 @@
 package dev.koru.simulator.evaluation;
 
+import dev.koru.simulator.fleet.HarmedIncidents;
+import java.util.ArrayList;
 import dev.koru.gate.offline.OfflineGate;
 import dev.koru.gate.site.SiteDetector;
 import dev.koru.gate.state.CohortHold;
@@ -39,6 +41,8 @@ final class VirtualSiteNodes implements SiteNetworkListener {
     private final BitSet changedSites = new BitSet();
     /** By site index, the holds that its robots will report when the uplink returns. */
     private final Map<Integer, List<CohortHold>> unreportedHolds = new HashMap<>();
+    /** By site index, the oracles that have not alarmed in this outage. */
+    private final Map<Integer, List<SiteOracle>> oraclesBySite = new HashMap<>();
     /** By cohort id. */
     private final Map<Integer, CohortHold> reportedHolds = new TreeMap<>();
 
@@ -85,9 +89,11 @@ final class VirtualSiteNodes implements SiteNetworkListener {
             SiteDetector detector = detectors[index];
             if (outageCounts[index] == 0) {
                 detectors[index] = null;
+                oraclesBySite.remove(index);
                 changedSites.clear(index);
                 reportHolds(site);
             } else if (detector != null) {
+                feed.getSimulation(index).describeHarm().ifPresent(incidents -> runOracles(site, incidents));
                 detector.advanceTime(feed.getTimeMillis());
                 detector.detectHarm(false).ifPresent(harm -> placeHold(site, harm));
             } else if (feed.getElapsedSeconds() == outageStartSeconds[index] + NOTICE_SECONDS) {
@@ -112,6 +118,23 @@ final class VirtualSiteNodes implements SiteNetworkListener {
             IntStream.range(site.firstRobot(), site.firstRobot() + site.robotCount())
                     .forEach(feed::describeRobot);
         });
+    }
+
+    /** The oracles only log. One that has not alarmed by the time of the hold would have needed more incidents. */
+    private void runOracles(Site site, HarmedIncidents incidents) {
+        oraclesBySite
+                .computeIfAbsent(site.index(), absent -> {
+                    log.accept("the harm begins at " + site.name() + ", which has " + site.robotCount() + " robots");
+                    return new ArrayList<>(List.of(new SiteOracle(1, incidents), new SiteOracle(2, incidents)));
+                })
+                .removeIf(oracle -> {
+                    boolean alarms = oracle.addSecond(incidents);
+                    if (alarms) {
+                        log.accept("the oracle that tolerates x" + Math.round(oracle.getToleratedRatio())
+                                + " alarms after " + Math.round(feed.sumExcessIncidents()) + " excess incidents");
+                    }
+                    return alarms;
+                });
     }
 
     private void placeHold(Site site, SiteDetector.Harm harm) {

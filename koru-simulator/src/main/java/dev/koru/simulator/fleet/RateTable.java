@@ -1,5 +1,7 @@
 package dev.koru.simulator.fleet;
 
+import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -91,6 +93,16 @@ final class RateTable {
     /** Returns the share of a cell's positive rate that the candidate causes. It is negative for an improvement. */
     double computeExcessShare(int cell) {
         return hasEffects ? 1 - ratesWithoutEffects[cell] / currentRates[cell] : 0;
+    }
+
+    /** Returns the sum of the current rates of {@code metric} over the robots that pass {@code filter}. */
+    double sumRates(int metric, boolean withEffects, IntPredicate filter) {
+        getTotalRate();
+        double[] rates = withEffects || !hasEffects ? currentRates : ratesWithoutEffects;
+        return IntStream.range(0, rates.length / metricCount)
+                .filter(filter)
+                .mapToDouble(robot -> rates[robot * metricCount + metric])
+                .sum();
     }
 
     private void rebuildTable() {

@@ -1,5 +1,7 @@
 package dev.koru.simulator.fleet;
 
+import java.util.stream.IntStream;
+import java.util.Optional;
 import dev.koru.simulator.fleet.FleetLayout.Site;
 import dev.koru.simulator.scenario.Disturbance.Kind;
 import dev.koru.simulator.scenario.MetricTable;
@@ -37,6 +39,9 @@ public final class SiteSimulation {
     private final double dropoutProbability;
     private final List<ActiveDisturbance> disturbances = new ArrayList<>();
 
+    /** By metric, without repeats. */
+    private final long[] incidentCounts;
+
     /** The integral of the total rate from {@code hazardUpdateSeconds} to the next Poisson event. */
     private double remainingHazard;
 
@@ -54,6 +59,7 @@ public final class SiteSimulation {
         random = Sampling.createRandom(model.getRunSeed(), "events", site.index());
         SplittableRandom denseRandom = random.split();
         rates = new RateTable(model.getMetrics().getEventMetricCount(), model.drawDailyRates(site, 0));
+        incidentCounts = new long[rates.getMetricCount()];
         robots = new RobotStates(model, site, timeline, random, listener);
         state = new SiteState(model, site, timeline, rates, robots, random);
         processes = new NuisanceProcesses(state);
@@ -193,6 +199,23 @@ public final class SiteSimulation {
         return excessIncidentCount;
     }
 
+    /** Returns empty unless an effect raises a rate now. */
+    public Optional<HarmedIncidents> describeHarm() {
+        if (disturbances.stream().noneMatch(ActiveDisturbance::isEffect)) {
+            return Optional.empty();
+        }
+        return IntStream.range(0, incidentCounts.length)
+                .mapToObj(metric -> new HarmedIncidents(
+                        incidentCounts[metric],
+                        rates.sumRates(metric, true, robots::isActive),
+                        rates.sumRates(metric, false, robots::isActive)))
+                .filter(incidents -> incidents.rate() > incidents.rateWithoutHarm())
+                .reduce((first, second) -> new HarmedIncidents(
+                        first.count() + second.count(),
+                        first.rate() + second.rate(),
+                        first.rateWithoutHarm() + second.rateWithoutHarm()));
+    }
+
     void startStageNuisance(int faultyCanaryRobot) {
         if (state.model().hasNuisance()) {
             consumeHazard(timeline.getNowSeconds());
@@ -257,6 +280,7 @@ public final class SiteSimulation {
             int metric = cell % rates.getMetricCount();
             double excessShare = rates.computeExcessShare(cell);
             excessIncidentCount += excessShare;
+            incidentCounts[metric]++;
             startIncident(interference.selectReporter(robot, metric, excessShare), metric);
         }
     }
