@@ -18,7 +18,8 @@ SWITCH_SECONDS = 1
 
 def parse_trial(text: str) -> dict[str, float] | None:
     onset = re.search(r"(\d+) s  the harm begins at (\S+), which has (\d+) robots", text)
-    if not onset:
+    # Before the promotion, the lease takes an offline robot off the model.
+    if not onset or "s  promotion" not in text[: onset.start()]:
         return None
     later = text[onset.end() :]
     hold = re.search(rf"(\d+) s  the node of {onset[2]} holds the candidate for \S+ after (-?\d+) excess", later)
@@ -29,19 +30,23 @@ def parse_trial(text: str) -> dict[str, float] | None:
     }
     for ratio in (1, 2):
         alarm = re.search(rf"tolerates x{ratio} alarms after (-?\d+) excess", later)
-        trial[f"excess of the oracle that tolerates x{ratio}"] = int(alarm[1]) if alarm else trial["excess until the hold"]
+        trial[f"excess of the oracle that tolerates x{ratio}"] = (
+            int(alarm[1]) if alarm else trial["excess until the hold"]
+        )
     return trial
 
 
 def main() -> None:
     texts = [text for name in sys.argv[1:] for text in Path(name).read_text().split("Trial ")[1:]]
     trials = [trial for trial in map(parse_trial, texts) if trial]
-    print(f"{len(trials)} of {len(texts)} trials had harm while a site node watched")
+    print(f"{len(trials)} of {len(texts)} trials had harm on a promoted model while a site node watched")
     for name in trials[0]:
         values = sorted(trial[name] for trial in trials)
         print(f"{name}: median {statistics.median(values)}, p90 {values[int(0.9 * len(values))]}")
     delays = [trial["seconds until the robots have left"] for trial in trials]
-    print(f"within {TARGET_SECONDS} s: {sum(delay <= TARGET_SECONDS for delay in delays)}; no hold: {delays.count(math.inf)}")
+    print(
+        f"within {TARGET_SECONDS} s: {sum(delay <= TARGET_SECONDS for delay in delays)}; no hold: {delays.count(math.inf)}"
+    )
 
 
 if __name__ == "__main__":

@@ -1,5 +1,7 @@
 package dev.koru.gate.site;
 
+import java.util.function.IntUnaryOperator;
+import dev.koru.gate.detector.incident.FloodRule;
 import dev.koru.count.CountedCohort;
 import dev.koru.count.EventCounter;
 import dev.koru.count.FleetCounts;
@@ -66,13 +68,20 @@ public final class SiteDetector {
     /** A flood shows in its robots' first events, before the flood rule reports it. The probe then uses short returns. */
     private static final double FLOOD_RATIO = 100;
 
+    /** An obstruction or faulty hardware can make fewer robots flood, which may be most of a small cohort. */
+    private static final int MIN_FLOODING_ROBOT_COUNT = 4;
+
     /** The ratio from which a model is held in a freeze window, as for the gate's probes. */
     private static final double FREEZE_OVERRIDING_RATIO = 8;
 
     /** The detectors expect harm early in a stage, which the start of an outage is not. */
     private static final long STAGE_AGE_MILLIS = Duration.ofDays(1).toMillis();
 
-    /** A rise of {@code metricName} to about {@code ratio} times its baseline. */
+    /**
+     * A rise of {@code metricName} to about {@code ratio} times its baseline.
+     *
+     * @param flood whether most of the site floods. The probe then expects a flood of every held robot, and takes any burst for it
+     */
     public record Harm(String metricName, double ratio, boolean flood) {}
 
     private final FleetCounts counts = new FleetCounts();
@@ -150,8 +159,12 @@ public final class SiteDetector {
     /** The detector's level of the site lags behind the start of an outage or a shift, so the rise must also exceed that of the same minutes. */
     private Optional<Harm> confirmFinding(Finding finding) {
         String metricName = context.layout.getMetric(finding.metric()).getName();
+        int site = context.layout.getFleetScope();
+        int floodingCount = sumCohorts(cohort -> FloodRule.countFloodingRobots(context, cohort, finding.metric(), true));
+        boolean siteFloods = floodingCount > 0 && 2 * floodingCount >= sumCohorts(context.observations::getWorkingCount);
         if (finding.isFlood()) {
-            return Optional.of(new Harm(metricName, finding.getRatio(), true));
+            return Optional.of(new Harm(metricName, finding.getRatio(), siteFloods))
+                    .filter(harm -> siteFloods || floodingCount >= MIN_FLOODING_ROBOT_COUNT);
         }
         if (context.layout.isAvailability(finding.metric())) {
             return Optional.empty();
@@ -164,8 +177,8 @@ public final class SiteDetector {
         double otherCount = LEVEL_PRIOR_COUNT;
         double otherExpectedCount = LEVEL_PRIOR_COUNT;
         for (int metric : streamOtherMetrics(finding.metric()).toArray()) {
-            otherCount += countEvents(context.layout.getFleetScope(), metric, startMillis, true);
-            otherExpectedCount += computeExpectedCount(context.layout.getFleetScope(), metric, startMillis);
+            otherCount += countEvents(site, metric, startMillis, true);
+            otherExpectedCount += computeExpectedCount(site, metric, startMillis);
         }
         double shockShare = Math.min(1, MAX_SHOCK_MILLIS / (double) (context.getTimeMillis() - startMillis));
         double level = Math.max(getQuietLevel(finding.metric()), otherCount / otherExpectedCount);
@@ -177,9 +190,15 @@ public final class SiteDetector {
         boolean clear = wholeSite
                 ? strength >= MIN_STRENGTH || (!hasFaultyRobots && outlastsShock(finding))
                 : strength >= MIN_PART_STRENGTH && count >= MIN_PART_COUNT;
+        boolean beginsFlood = countEvents(site, finding.metric(), startMillis, true)
+                >= FLOOD_RATIO * computeExpectedCount(site, finding.metric(), startMillis);
         return clear
-                ? Optional.of(new Harm(metricName, count / expectedCount, count >= FLOOD_RATIO * expectedCount))
+                ? Optional.of(new Harm(metricName, count / expectedCount, siteFloods || beginsFlood))
                 : Optional.empty();
+    }
+
+    private int sumCohorts(IntUnaryOperator count) {
+        return context.layout.streamCohorts().map(count).sum();
     }
 
     /** Returns whether the metric exceeds MAX_LEVEL in two windows that one shock cannot both reach. */

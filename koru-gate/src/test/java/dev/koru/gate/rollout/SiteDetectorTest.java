@@ -1,5 +1,7 @@
 package dev.koru.gate.rollout;
 
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.count.CountedCohort;
@@ -20,6 +22,7 @@ class SiteDetectorTest {
 
     private final SimulatedFleet fleet = new SimulatedFleet(2, 1);
     private final SiteBaselines baselines;
+    private final List<SiteDetector.Harm> harms = new ArrayList<>();
 
     SiteDetectorTest() {
         fleet.importHistory(age -> 1);
@@ -33,6 +36,14 @@ class SiteDetectorTest {
                 .isLessThan(20);
         assertThat(findHarmSeconds(1, robot -> robot < 12 ? 900 : 1, 1, true, Duration.ofMinutes(1)))
                 .isLessThan(20);
+    }
+
+    @Test
+    void marksOnlyAFloodOfMostRobotsAsOne() {
+        findHarmSeconds(1, robot -> 900, 1, false, Duration.ofMinutes(1));
+        findHarmSeconds(1, robot -> robot < 12 ? 900 : 1, 1, false, Duration.ofMinutes(1));
+
+        assertThat(harms).extracting(SiteDetector.Harm::flood).containsExactly(true, false);
     }
 
     @Test
@@ -97,7 +108,7 @@ class SiteDetectorTest {
                     detector.addEvent(robot, BuiltInMetrics.PICK_FAILURE);
                 }
             }
-            if (detector.detectHarm(frozen).isPresent()) {
+            if (detector.detectHarm(frozen).map(harms::add).isPresent()) {
                 return second;
             }
         }
