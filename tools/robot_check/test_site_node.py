@@ -24,7 +24,9 @@ from harness import (
 
 ROBOT_COUNT = int(os.environ.get("KORU_SITE_ROBOT_COUNT", "6"))
 WAITS_FOR_VERDICTS = "KORU_SITE_ROBOT_COUNT" in os.environ
-VERDICT_SECONDS = 1800
+ROLLBACK_SECONDS = 1800
+# The robots have no events, so their returns need long to refute a rise.
+CLEAR_SECONDS = 3600
 PROXY = {"https_proxy": "http://127.0.0.1:3128", "no_proxy": ""}
 NODE = "site-node"
 MODEL = "promoted"
@@ -44,7 +46,7 @@ class SiteNodeTest(RobotFixture):
         self.wait_for_return("return after the release")
         if WAITS_FOR_VERDICTS:
             self.hold_site_on_command()
-            self.wait_for_verdict({"probe_clear"}, time.monotonic())
+            self.wait_for_verdict({"probe_clear"}, time.monotonic(), CLEAR_SECONDS)
             self.wait_for_return("return without an operator")
 
         self.proxy.send_signal(signal.SIGSTOP)
@@ -75,20 +77,20 @@ class SiteNodeTest(RobotFixture):
         self.wait_until(lambda: self.list_decision_kinds().count("probe_start") > probe_count)
         print(f"probe: {time.monotonic() - reconnection:.1f} s after the uplink returned")
         if WAITS_FOR_VERDICTS:
-            self.wait_for_verdict({"rollback", "cohort_rollback"}, reconnection)
+            self.wait_for_verdict({"rollback", "cohort_rollback"}, reconnection, ROLLBACK_SECONDS)
             self.wait_for_models(GOOD_MODEL, "rollback")
         print(run_koru(f"rollout history {MODEL}"))
 
     def hold_site_on_command(self) -> None:
         """Return once the uplink is up again, and the hold has paged and started a probe."""
-        kinds = self.list_decision_kinds()
+        decision_count = len(self.list_decision_kinds())
         self.proxy.send_signal(signal.SIGSTOP)
         output = run_koru(f"site revert --directory {NODE} --reason noise")
         self.assertIn(f"keeps {ROBOT_COUNT} robots off {MODEL}", output)
         self.wait_for_models(GOOD_MODEL, "command")
         self.wait_until(lambda: self.get_node_status()["uplink_down"])
         self.proxy.send_signal(signal.SIGCONT)
-        self.wait_until(lambda: {"page", "probe_start"} <= set(self.list_decision_kinds()[len(kinds) :]))
+        self.wait_until(lambda: {"page", "probe_start"} <= set(self.list_decision_kinds()[decision_count:]))
         self.wait_until(lambda: json.loads(run_koru("robot holds --json"))["robot_count"] == ROBOT_COUNT)
 
     def wait_for_return(self, label: str) -> None:
@@ -97,9 +99,9 @@ class SiteNodeTest(RobotFixture):
         for name in self.robot_names:
             self.assertTrue(Path(f"{name}-control.log").read_text().endswith(f"running {MODEL}\n"), name)
 
-    def wait_for_verdict(self, expected_kinds: set[str], reconnection: float) -> None:
+    def wait_for_verdict(self, expected_kinds: set[str], reconnection: float, timeout_seconds: float) -> None:
         while not expected_kinds & set(self.list_decision_kinds()):
-            if time.monotonic() - reconnection > VERDICT_SECONDS:
+            if time.monotonic() - reconnection > timeout_seconds:
                 self.fail(run_koru(f"rollout explain {MODEL}"))
             time.sleep(10)
         print(f"{min(expected_kinds)}: {time.monotonic() - reconnection:.0f} s after the uplink returned", flush=True)

@@ -86,6 +86,13 @@ final class HoldRules {
                         releasedIds.subList(Math.max(0, releasedIds.size() - MAX_RELEASED_IDS), releasedIds.size()));
     }
 
+    /** A probe revokes nothing, so it moves a robot that holds its old model only if a further fallback can replace that. */
+    static boolean allowsDemotion(AgentStateOrBuilder state, DesiredState desired) {
+        return listHolds(state, desired.getKnownGood().getDigest()).stream()
+                        .allMatch(hold -> desired.getReleasedHoldIdsList().contains(hold.getHoldId()))
+                || streamUsableFallbacks(state).findAny().isPresent();
+    }
+
     /** Replaces a held known-good model, as soon as the robot has a fallback for it. */
     static void applyHolds(AgentState.Builder state) {
         if (blocksModel(state, state.getKnownGood().getDigest())) {

@@ -265,7 +265,8 @@ final class ModelSlots {
         return !desired.getFrozen()
                 && !suspect.getDigest().isEmpty()
                 && suspect.getDigest().equals(state.getKnownGood().getDigest())
-                && state.getFallbacksList().stream().anyMatch(slot -> isKnownGood(slot, desired));
+                && state.getFallbacksList().stream().anyMatch(slot -> isKnownGood(slot, desired))
+                && HoldRules.allowsDemotion(state, desired);
     }
 
     /** Returns whether the held orders, once saved, end the revocation of the robot's model, because no other is left. */

@@ -228,6 +228,24 @@ class HoldTest extends SingleRobotFixture {
     }
 
     @Test
+    void probeDoesNotReturnTheRobotToAHeldOldModelUntilItsRelease() {
+        promoteCandidate();
+        publishAndWait(
+                createCanaryState(MODEL_B, MODEL_A, ROLLOUT_ID + 1).toBuilder().addFallbacks(MODEL_A));
+        robot.agent.placeHold(REQUEST);
+        robot.waitForModel(MODEL_B, 1);
+        robot.switchedDigests.clear();
+
+        publishAndWait(
+                createStableState(MODEL_A).toBuilder().setPrefetch(MODEL_B).setWatched(true));
+        robot.assertSwitches();
+
+        cluster.granting = false;
+        releaseHold(HOLD_ID);
+        robot.assertSwitches(MODEL_A);
+    }
+
+    @Test
     void commandDuringTheSwitchToACandidateHoldsTheCandidate() {
         robot.switchTime = Duration.ofSeconds(10);
         publishCandidate();

@@ -1,13 +1,12 @@
 package dev.koru.gate.site;
 
-import java.util.function.IntUnaryOperator;
-import dev.koru.gate.detector.incident.FloodRule;
 import dev.koru.count.CountedCohort;
 import dev.koru.count.EventCounter;
 import dev.koru.count.FleetCounts;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.Tolerances;
 import dev.koru.gate.detector.DetectorSet;
+import dev.koru.gate.detector.incident.FloodRule;
 import dev.koru.gate.proto.OffsetRecord;
 import dev.koru.gate.proto.SiteBaselines;
 import dev.koru.gate.proto.StageRecord;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -160,8 +160,10 @@ public final class SiteDetector {
     private Optional<Harm> confirmFinding(Finding finding) {
         String metricName = context.layout.getMetric(finding.metric()).getName();
         int site = context.layout.getFleetScope();
-        int floodingCount = sumCohorts(cohort -> FloodRule.countFloodingRobots(context, cohort, finding.metric(), true));
-        boolean siteFloods = floodingCount > 0 && 2 * floodingCount >= sumCohorts(context.observations::getWorkingCount);
+        int floodingCount =
+                sumCohorts(cohort -> FloodRule.countFloodingRobots(context, cohort, finding.metric(), true));
+        boolean siteFloods =
+                floodingCount > 0 && 2 * floodingCount >= sumCohorts(context.observations::getWorkingCount);
         if (finding.isFlood()) {
             return Optional.of(new Harm(metricName, finding.getRatio(), siteFloods))
                     .filter(harm -> siteFloods || floodingCount >= MIN_FLOODING_ROBOT_COUNT);

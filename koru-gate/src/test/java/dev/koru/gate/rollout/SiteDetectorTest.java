@@ -1,7 +1,5 @@
 package dev.koru.gate.rollout;
 
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.count.CountedCohort;
@@ -9,6 +7,8 @@ import dev.koru.gate.proto.SiteBaselines;
 import dev.koru.gate.site.SiteDetector;
 import dev.koru.protocol.BuiltInMetrics;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;

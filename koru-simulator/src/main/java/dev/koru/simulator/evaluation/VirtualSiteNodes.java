@@ -1,7 +1,5 @@
 package dev.koru.simulator.evaluation;
 
-import dev.koru.simulator.fleet.HarmedIncidents;
-import java.util.ArrayList;
 import dev.koru.gate.offline.OfflineGate;
 import dev.koru.gate.site.SiteDetector;
 import dev.koru.gate.state.CohortHold;
@@ -10,8 +8,10 @@ import dev.koru.protocol.wire.Hold;
 import dev.koru.simulator.fleet.FleetLayout;
 import dev.koru.simulator.fleet.FleetLayout.Site;
 import dev.koru.simulator.fleet.FleetModel;
+import dev.koru.simulator.fleet.HarmedIncidents;
 import dev.koru.simulator.fleet.ReportFeed;
 import dev.koru.simulator.fleet.SiteNetworkListener;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;

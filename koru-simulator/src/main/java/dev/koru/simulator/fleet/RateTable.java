@@ -1,11 +1,11 @@
 package dev.koru.simulator.fleet;
 
-import java.util.stream.IntStream;
-import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * The current Poisson rates of one site, per second, by robot and event metric. A cell is

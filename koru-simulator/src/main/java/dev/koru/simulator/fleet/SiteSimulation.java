@@ -1,7 +1,5 @@
 package dev.koru.simulator.fleet;
 
-import java.util.stream.IntStream;
-import java.util.Optional;
 import dev.koru.simulator.fleet.FleetLayout.Site;
 import dev.koru.simulator.scenario.Disturbance.Kind;
 import dev.koru.simulator.scenario.MetricTable;
@@ -10,7 +8,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * The event-driven behavior of the robots of one site. One thread drives it; it has no clock of its own.

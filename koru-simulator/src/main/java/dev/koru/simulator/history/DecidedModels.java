@@ -57,7 +57,8 @@ record DecidedModels(History history, DecisionLog log, Bounds bounds) implements
                 .anyMatch(activation -> activation.revertStartMillis() == event.getTimeMillis()
                         && hasAccepted(robot, activation.modelId(), event.getTimeMillis() - bounds.revertMillis())
                         && activation.modelId() == directive.getKnownGoodModelId()
-                        && !ObeyedHolds.isHeld(robot, activation.modelId(), event.getTimeMillis())
+                        && !(ObeyedHolds.isHeld(robot, activation.modelId(), event.getTimeMillis())
+                                && isFallback(robot, directive, modelId))
                         && !log.hasRollback(activation.modelId()))) {
             brokenRule = Rule.SWITCH_WITHOUT_DECISION;
         }
@@ -133,7 +134,8 @@ record DecidedModels(History history, DecisionLog log, Bounds bounds) implements
 
     /**
      * A robot must leave a model that its directive no longer names, unless a later one names it again. The change from a
-     * known-good model to a later promotion is no revert: it needs a download and a grant, so it has no deadline. A pinned robot, and one that holds the old model, take no part in the probe.
+     * known-good model to a later promotion is no revert: it needs a download and a grant, so it has no deadline.
+     * A pin excuses nothing, and a hold only the lack of any model to go to.
      */
     private void checkOldArm(
             RobotTimeline robot,
@@ -150,8 +152,7 @@ record DecidedModels(History history, DecisionLog log, Bounds bounds) implements
                     && namesModel(previous, modelId)
                     && !namesModel(next, modelId)
                     && assignment.allowsCandidate(modelId)
-                    && !next.getPinned()
-                    && !ObeyedHolds.isHeld(robot, next.getKnownGoodModelId(), timeMillis)
+                    && !holdsEveryOldModel(robot, next, deadlineMillis)
                     && !(modelId == previous.getKnownGoodModelId()
                             && assignment.isSuperseded(modelId, next.getKnownGoodModelId()))
                     && robot.getEvents().stream()
@@ -164,6 +165,24 @@ record DecidedModels(History history, DecisionLog log, Bounds bounds) implements
                                 .formatted(robot.getName(), modelId, timeMillis));
             }
         }
+    }
+
+    private boolean isFallback(RobotTimeline robot, ReceivedDirective directive, long modelId) {
+        return !isAbsentFromHistory(directive, modelId)
+                && log.getAssignment(directive.getCohortId(), DecisionLog.getStamp(directive))
+                        .isInHistory(modelId, robot.getHistory().getInstalledModelId());
+    }
+
+    /** A robot need not have stored a fallback that it has never run. */
+    private static boolean holdsEveryOldModel(RobotTimeline robot, ReceivedDirective directive, long timeMillis) {
+        return ObeyedHolds.isHeld(robot, directive.getKnownGoodModelId(), timeMillis)
+                && directive.getFallbackModelIdsList().stream()
+                        .limit(1)
+                        .filter(modelId -> !directive.getRevokedModelIdsList().contains(modelId))
+                        .filter(modelId -> robot.getEvents().stream()
+                                .anyMatch(event -> event.getTimeMillis() < timeMillis
+                                        && event.getSwitchCompletedModelId() == modelId))
+                        .allMatch(modelId -> ObeyedHolds.isHeld(robot, modelId, timeMillis));
     }
 
     /** A directive with fewer than two fallbacks lists its cohort's whole history. */

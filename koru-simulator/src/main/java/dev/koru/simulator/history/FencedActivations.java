@@ -20,7 +20,7 @@ record FencedActivations(DecisionLog log, Bounds bounds) implements Invariant {
     @Override
     public void checkRobot(RobotTimeline robot, Violations violations) {
         for (Activation activation : robot.getActivations()) {
-            findDefect(activation)
+            findDefect(robot, activation)
                     .ifPresent(defect -> violations.add(
                             Rule.STALE_ACTIVATION,
                             "%s activated model %016x at %d ms %s"
@@ -30,7 +30,7 @@ record FencedActivations(DecisionLog log, Bounds bounds) implements Invariant {
         checkGrantRequests(robot, violations);
     }
 
-    private Optional<String> findDefect(Activation activation) {
+    private Optional<String> findDefect(RobotTimeline robot, Activation activation) {
         if (activation.resumed()) {
             return Optional.empty();
         }
@@ -46,8 +46,9 @@ record FencedActivations(DecisionLog log, Bounds bounds) implements Invariant {
         CohortAssignment assignment = log.getAssignment(grant.getDirective().getCohortId(), stamp);
         boolean assigned = RobotTimeline.isKnownGoodGrant(grant)
                 ? assignment.isPromoted(activation.modelId())
-                : assignment.allowsCandidate(activation.modelId())
-                        || grant.getDirective().getPinned();
+                : grant.getDirective().getPinned()
+                        ? log.hasPin(robot.getName(), activation.modelId(), stamp)
+                        : assignment.allowsCandidate(activation.modelId());
         if (!assigned) {
             return Optional.of("although no decision through " + stamp + " assigns it");
         }

@@ -3,7 +3,9 @@ package dev.koru.simulator.history;
 import dev.koru.simulator.wire.PlacedHold;
 import dev.koru.simulator.wire.ReceivedDirective;
 import dev.koru.simulator.wire.RobotEvent;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -11,10 +13,12 @@ import java.util.function.Predicate;
  * then with a new grant. The rollback or recall of its fallback overrides both rules.
  */
 record ObeyedHolds(DecisionLog log, Bounds bounds) implements Invariant {
-    /** Returns whether the robot has a hold on the model that no directive before {@code timeMillis} has released. */
+    /** Returns whether the robot has a hold on the model that no directive before {@code timeMillis} has released. One that only its upload shows can be older. */
     static boolean isHeld(RobotTimeline robot, long modelId, long timeMillis) {
         return robot.getEvents().stream()
                 .filter(event -> event.hasHold() && event.getHold().getModelId() == modelId)
+                .filter(event ->
+                        event.getTimeMillis() <= timeMillis || !event.getHold().getReverts())
                 // A release that arrives just before a power loss is forgotten.
                 .anyMatch(event -> {
                     long releaseMillis = findDirectiveMillis(robot, event, directive -> releases(directive, event));
@@ -44,24 +48,35 @@ record ObeyedHolds(DecisionLog log, Bounds bounds) implements Invariant {
                         violations.add(Rule.HOLD_IGNORED, describeHold(robot, placement) + ", and kept it"));
     }
 
-    /** Judges the first switch that leaves the fallback. */
+    /** Judges the first return to the model. After a detour over other models, the fallback must still be one that the robot may run. */
     private void checkReturn(RobotTimeline robot, RobotEvent placement, List<RobotEvent> later, Violations violations) {
         PlacedHold hold = placement.getHold();
         long fallbackId = hold.getFallbackModelId();
         boolean saved = false;
+        boolean detoured = false;
         for (RobotEvent event : later) {
             saved |= event.getSavedHoldId() == hold.getHoldId();
             long modelId = event.getSwitchStartedModelId();
             if (event.hasAgentRunning() && !saved) {
                 return;
             }
-            if (modelId != 0 && modelId != fallbackId) {
-                if (modelId == hold.getModelId() && !log.hasRollback(fallbackId)) {
+            if (modelId == hold.getModelId()) {
+                if (!log.hasRollback(fallbackId) && (!detoured || isUsable(robot, fallbackId, event.getTimeMillis()))) {
                     checkRelease(robot, placement, event.getTimeMillis(), violations);
                 }
                 return;
             }
+            detoured |= modelId != 0 && modelId != fallbackId;
         }
+    }
+
+    /** Returns whether the robot does not hold the model, and its newest directive lists it. */
+    private static boolean isUsable(RobotTimeline robot, long modelId, long timeMillis) {
+        return !isHeld(robot, modelId, timeMillis)
+                && findNewestDirective(robot, timeMillis)
+                        .filter(directive -> directive.getKnownGoodModelId() == modelId
+                                || directive.getFallbackModelIdsList().contains(modelId))
+                        .isPresent();
     }
 
     private void checkRelease(RobotTimeline robot, RobotEvent placement, long returnMillis, Violations violations) {
@@ -75,6 +90,7 @@ record ObeyedHolds(DecisionLog log, Bounds bounds) implements Invariant {
             violations.add(
                     Rule.HOLD_IGNORED, describeHold(robot, placement) + ", and returned at " + returnMillis + " ms");
         } else if (runsFallback(robot, placement.getHold(), returnMillis)
+                && !isOldArm(robot, placement.getHold(), returnMillis)
                 && robot.getEvents().stream()
                         .noneMatch(event -> event.getGrant().getModelId() == modelId
                                 && event.getTimeMillis() >= endMillis
@@ -92,6 +108,23 @@ record ObeyedHolds(DecisionLog log, Bounds bounds) implements Invariant {
                 .reduce((earlier, later) -> later)
                 .map(activation -> activation.modelId() == hold.getFallbackModelId())
                 .orElse(true);
+    }
+
+    /** A probe of a later promotion reverts the robot to the released model, which needs no grant. */
+    private boolean isOldArm(RobotTimeline robot, PlacedHold hold, long timeMillis) {
+        return findNewestDirective(robot, timeMillis)
+                .filter(directive -> directive.getKnownGoodModelId() == hold.getModelId())
+                .map(directive -> log.getAssignment(directive.getCohortId(), DecisionLog.getStamp(directive)))
+                .filter(assignment -> assignment.isPromoted(hold.getFallbackModelId())
+                        && assignment.allowsCandidate(hold.getFallbackModelId()))
+                .isPresent();
+    }
+
+    private static Optional<ReceivedDirective> findNewestDirective(RobotTimeline robot, long timeMillis) {
+        return robot.getEvents().stream()
+                .filter(event -> event.getTimeMillis() <= timeMillis)
+                .flatMap(event -> RobotTimeline.findDirective(event).stream())
+                .max(Comparator.comparing(DecisionLog::getStamp));
     }
 
     private static boolean releases(ReceivedDirective directive, RobotEvent placement) {

@@ -56,6 +56,31 @@ class ObeyedHoldsTest {
         assertThat(history.findBrokenRules()).containsExactly(Rule.STALE_ACTIVATION);
     }
 
+    @Test
+    void rejectsAReturnAfterADetourOverAPinnedModel() {
+        history.switchModel(5_000, OLD_MODEL);
+        history.addEvent(6_000).setSwitchStartedModelId(CANDIDATE + 1);
+        history.activateCandidate(8_000);
+        history.switchModel(9_000, OLD_MODEL);
+
+        assertThat(history.findBrokenRules()).contains(Rule.HOLD_IGNORED);
+    }
+
+    @Test
+    void rejectsTheCohortsCandidateOnAPinnedRobot() {
+        history.switchModel(5_000, OLD_MODEL);
+        history.receiveGrant(
+                8_000,
+                8_010,
+                HistoryFixture.createDirective(1, 10, CANDIDATE)
+                        .addReleasedHoldIds(HOLD_ID)
+                        .setPinned(true));
+        history.switchModel(8_020, CANDIDATE);
+        history.switchModel(9_000, OLD_MODEL);
+
+        assertThat(history.findBrokenRules()).contains(Rule.STALE_ACTIVATION);
+    }
+
     private void leaveAndReturn(long releasedHoldId) {
         history.switchModel(5_000, OLD_MODEL);
         history.receiveGrant(
