@@ -11,6 +11,8 @@ One machine has no round trips, loss or regions of its own. On the regional netw
 3. What do the counters that bypass the partitions gain, with and without the ingest nodes?
 4. At 1,000,000 robots, is the storm sustained without elections, at what CPU time per report, and does the fleet survive a region's loss?
 5. With withdraw-first, the activation log and components in the product, does the run at 42,000 robots keep its times, with a clean history? What do three components cost against one?
+6. With tests at every event and cheaper gateways, is `evidence_to_revert` within 600 ms at 42,000 robots, and within 1.5 s without a region?
+7. At 1,000,000 robots with fixed heaps and the cheaper gate thread, do the elections end, and how long do the revert and the recovery take when a region is cut off before the onset?
 
 ## Set-up
 
