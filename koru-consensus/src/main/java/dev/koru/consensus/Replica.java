@@ -23,7 +23,10 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     private static final Duration LOAD_RETRY_DELAY = Duration.ofSeconds(2);
     private static final long WAIT_WARNING_TICKS = Duration.ofSeconds(10).dividedBy(Ticks.PERIOD);
-    /** After this many failed loads in a row, the files count as corrupt if a leader can supply their content. */
+    /**
+     * After this many failed loads in a row on an otherwise working disk, the files count as corrupt if a leader can supply their
+     * content. The errors of a whole disk can end, and a new member could not catch up before that.
+     */
     private static final int MAX_LOAD_FAILURES = 10;
 
     private static final LogStatus UNLOADED_STATUS = createUnloadedStatus("");
@@ -232,9 +235,10 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
             context.eventLoop().execute(() -> haltReplica(String.valueOf(e.getMessage())));
         } catch (IOException e) {
             LOG.error("Cannot load group {}, retrying: {}", context.groupName(), e.toString());
+            boolean isDiskWorking = loader.probeDisk();
             context.eventLoop().execute(() -> {
                 status = createUnloadedStatus("the log cannot be loaded: " + e);
-                loadFailureCount++;
+                loadFailureCount = isDiskWorking ? loadFailureCount + 1 : 0;
                 hasHeardLeaderSinceFailure = false;
                 context.eventLoop().schedule(LOAD_RETRY_DELAY, () -> retryLoad(hasDiscardedState));
             });

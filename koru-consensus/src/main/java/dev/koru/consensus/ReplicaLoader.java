@@ -52,6 +52,16 @@ final class ReplicaLoader {
         return new Result(directory.loadContent(metadata, true), Optional.empty(), 0);
     }
 
+    /** Returns whether the group's directory can write, sync and read a file other than the replica's. */
+    boolean probeDisk() {
+        try {
+            new GroupDirectory(hostDirectory, context.groupName()).probeDisk();
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
     /** Keeps a restart from resuming a log that {@code generation} has replaced. */
     void saveSupersedingGeneration(long generation) {
         try {

@@ -7,6 +7,8 @@ import dev.koru.consensus.simulation.SimulatedNode;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StorageFailureTest {
     private final SimulatedGroup group = new SimulatedGroup(5, 3);
@@ -87,6 +89,24 @@ class StorageFailureTest {
         group.runForSeconds(120);
 
         assertThat(follower.getStatus().storageProblem()).contains("the log cannot be loaded");
+        assertThat(listFollowerFiles()).noneMatch(name -> name.startsWith("discarded-"));
+    }
+
+    /** The first duration ends between the tenth failed load and the next attempt. */
+    @ParameterizedTest
+    @CsvSource({"1.0, 19", "1.0, 120", "0.5, 120"})
+    void replicaKeepsItsFilesThroughErrorsOfTheWholeDisk(double errorProbability, int seconds) throws IOException {
+        group.commitCommands(leader, 5);
+        group.awaitConvergence();
+        follower.getMachine().kill();
+        follower.getDisk().setErrorProbability(errorProbability);
+        follower.start();
+        group.runForSeconds(seconds);
+        assertThat(follower.getStatus().storageProblem()).contains("the log cannot be loaded");
+
+        follower.getDisk().setErrorProbability(0);
+        group.awaitConvergence();
+
         assertThat(listFollowerFiles()).noneMatch(name -> name.startsWith("discarded-"));
     }
 

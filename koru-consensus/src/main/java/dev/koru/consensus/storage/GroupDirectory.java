@@ -24,6 +24,8 @@ public final class GroupDirectory {
 
     private static final String METADATA_NAME = "metadata";
     private static final String STAGED_DIRECTORY_NAME = "staged";
+    private static final String PROBE_NAME = "probe";
+    private static final int PROBE_ROUND_COUNT = 4;
     private static final String DISCARDED_PREFIX = "discarded-";
     private static final Pattern DISCARDED_NAME = Pattern.compile(DISCARDED_PREFIX + "(?:(\\d{1,9})-)?.+");
     private static final Pattern GROUP_NAME = Pattern.compile("\\w[\\w.-]{0,99}");
@@ -85,6 +87,17 @@ public final class GroupDirectory {
             directory.delete(STAGED_DIRECTORY_NAME);
         }
         renameFiles();
+    }
+
+    /** Throws if the disk fails on a temporary file. The calls are repeated, because a disk can fail only some of them. */
+    public void probeDisk() throws IOException {
+        for (int round = 0; round < PROBE_ROUND_COUNT; round++) {
+            directory.replaceFile(PROBE_NAME, new byte[] {1});
+            if (directory.readFile(PROBE_NAME).isEmpty()) {
+                throw new IOException("the file " + PROBE_NAME + " is missing after it was written");
+            }
+        }
+        directory.delete(PROBE_NAME);
     }
 
     public boolean hasDiscardedLog() throws IOException {
