@@ -173,11 +173,14 @@ class HookSwitchTest implements ControlProcess.Listener {
         reportSocket = new ReportSocket(directory, environment, eventLoop, control);
         assignModel("good");
 
-        reportSocket.connectAndReport();
-
-        assertThat(callOnLoop(control::isModelAmbiguous)).isTrue();
+        SocketChannel reporter = reportSocket.connectAndReport();
+        waitUntil(() -> callOnLoop(reportSocket::getReportCount) == 1);
         Files.createFile(directory.resolve("release"));
         waitUntil(() -> !callOnLoop(control::isModelAmbiguous));
+        ReportSocket.sendReport(reporter);
+        waitUntil(() -> callOnLoop(reportSocket::getReportCount) == 2);
+
+        assertThat(reportSocket.listAmbiguousReports()).containsExactly(1L);
     }
 
     @Test
@@ -349,7 +352,7 @@ class HookSwitchTest implements ControlProcess.Listener {
         eventLoop.pauseClock(2500);
         waitUntil(() -> callOnLoop(reportSocket::getReportCount) == 3);
 
-        assertThat(callOnLoop(control::isModelAmbiguous)).isTrue();
+        assertThat(reportSocket.listAmbiguousReports()).containsExactly(3L);
     }
 
     @Test
@@ -438,8 +441,9 @@ class HookSwitchTest implements ControlProcess.Listener {
     @Test
     void reportsOfALastingConnectionAreAmbiguousDuringTheHook() throws Exception {
         reportDuringHook("switch; touch started; await release");
+        waitUntil(() -> callOnLoop(reportSocket::getReportCount) == 3);
 
-        assertThat(callOnLoop(control::isModelAmbiguous)).isTrue();
+        assertThat(reportSocket.listAmbiguousReports()).containsExactly(3L);
         Files.createFile(directory.resolve("release"));
         waitUntil(() -> !callOnLoop(control::isModelAmbiguous));
         assertThat(readFile("running")).isEqualTo("new");
@@ -457,9 +461,10 @@ class HookSwitchTest implements ControlProcess.Listener {
         });
 
         ReportSocket.sendReport(reporter);
+        waitUntil(() -> callOnLoop(reportSocket::getReportCount) == 3);
 
         assertThat(readFile("running")).isEqualTo("good");
-        assertThat(callOnLoop(control::isModelAmbiguous)).isTrue();
+        assertThat(reportSocket.listAmbiguousReports()).containsExactly(3L);
     }
 
     private void reportDuringHook(String hook) throws Exception {
@@ -474,7 +479,7 @@ class HookSwitchTest implements ControlProcess.Listener {
         reportSocket = new ReportSocket(directory, environment, eventLoop, control);
         SocketChannel reporter = reportSocket.connectAndReport();
         ReportSocket.sendReport(reporter);
-        assertThat(callOnLoop(control::isModelAmbiguous)).isFalse();
+        assertThat(reportSocket.listAmbiguousReports()).isEmpty();
         return reporter;
     }
 

@@ -16,6 +16,7 @@ import dev.koru.agent.local.ReceiptLedger;
 import dev.koru.agent.local.RequestDispatcher;
 import dev.koru.agent.local.SharedMemoryFile;
 import dev.koru.agent.storage.MemoryStorage;
+import dev.koru.agent.storage.SpoolBlock;
 import dev.koru.protocol.Components;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 
 /** A real control socket for a control process under test. Its agent never starts, and only collects the reports. */
 final class ReportSocket implements Closeable {
@@ -41,14 +43,18 @@ final class ReportSocket implements Closeable {
             "{\"type\":\"report\",\"working\":true,\"interval_millis\":%d,\"confirm\":%b}\n{\"type\":\"get_status\"}\n";
 
     private final Path path;
+    private final EventLoop eventLoop;
+    private final MemoryStorage storage;
     private final Agent agent;
     private final ControlSocket socket;
 
     ReportSocket(Path directory, Environment environment, EventLoop eventLoop, LocalControlProcess control)
             throws IOException {
         path = directory.resolve("control.sock");
+        this.eventLoop = eventLoop;
+        storage = new MemoryStorage(eventLoop);
         AgentPorts ports = new AgentPorts(
-                new MemoryStorage(eventLoop),
+                storage,
                 (manifest, baseDigests, listener) -> () -> {},
                 component -> new MemoryControlProcess(eventLoop, digest -> Duration.ZERO),
                 new SignatureVerifier(FakeCluster.AUTHORITY.getTrustRoots()));
@@ -74,6 +80,19 @@ final class ReportSocket implements Closeable {
     /** Returns the number of reports that have got their model. Call it on the event loop. */
     long getReportCount() {
         return agent.getLastSequence();
+    }
+
+    /** Saves the spool, and returns the sequence numbers of its ambiguous reports. */
+    List<Long> listAmbiguousReports() {
+        CompletableFuture<List<SpoolBlock>> saved = new CompletableFuture<>();
+        eventLoop.execute(() -> agent.saveReports(
+                () -> storage.loadBlocks(blocks -> saved.complete(List.copyOf(blocks)), recovered -> {})));
+        return saved.join().stream()
+                .filter(block -> block.attribution().getAmbiguous())
+                .flatMapToLong(
+                        block -> LongStream.range(block.firstSequence(), block.firstSequence() + block.reportCount()))
+                .boxed()
+                .toList();
     }
 
     SocketChannel connectAndReport() throws IOException {

@@ -221,6 +221,26 @@ class ModelTimelineTest {
         assertThat(findIncidentModelId(60_000)).isEqualTo(CANDIDATE);
     }
 
+    /** The same with an agent of release 9eedafde, which keeps no activation log. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void candidateThatRanOfflineLastsUntilItsRestartWithoutAnActivationLog() {
+        sendCanaryStatus(10, false);
+        partition.clockMillis = 92_000;
+
+        partition.applySummaries(
+                1,
+                TestFleet.createSummaryFrame(0, 1, 0)
+                        .setBootId(9)
+                        .setStatus(RobotStatus.newBuilder()
+                                .setSequence(1)
+                                .setRunningModelId(GOOD)
+                                .setKnownGoodModelId(GOOD)));
+
+        assertThat(listChanges()).hasSize(3).contains(tuple(10L, CANDIDATE));
+        assertAll(() -> assertThat(findIncidentModelId(60_000)).isEqualTo(CANDIDATE));
+    }
+
     /** No status has the candidate, and its reports arrive last. */
     @ParameterizedTest
     @CsvSource({"5, 170", "6, 152"})
@@ -356,6 +376,20 @@ class ModelTimelineTest {
         sendEarlierBootReports(GOOD, 250, misdatedSecond, misdatedSecond + 20);
 
         assertThat(listChanges()).endsWith(tuple(100L, CANDIDATE), tuple(250L, GOOD));
+    }
+
+    /** The same with a step forward and an agent of release 9eedafde, which keeps no activation log. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void changeWithoutAConnectionKeepsItsTimeWithoutAnActivationLog() {
+        partition.clockMillis = 100_000;
+        sendStatus(CANDIDATE, 0);
+        partition.clockMillis = 400_000;
+
+        sendEarlierBootReports(GOOD, 250, 150, 170);
+
+        List<Tuple> changes = listChanges();
+        assertAll(() -> assertThat(changes).endsWith(tuple(250L, GOOD)));
     }
 
     @Test
