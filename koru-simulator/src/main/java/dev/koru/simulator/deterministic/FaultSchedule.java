@@ -68,7 +68,7 @@ final class FaultSchedule {
                         new Fault("slow disk", Scope.ONE_NODE, catalog::slowDisk),
                         new Fault("slow links", Scope.ONE_NODE, catalog::slowLinks),
                         new Fault("isolated node", Scope.ONE_NODE, catalog::isolateNode),
-                        new Fault("unavailable partitions", Scope.SEVERAL_NODES, catalog::cutPartitions),
+                        new Fault("unavailable partitions", Scope.NONE, catalog::cutPartitions),
                         new Fault("split network", Scope.SEVERAL_NODES, catalog::splitNetwork),
                         new Fault("connection reset", Scope.NONE, catalog::resetConnections),
                         new Fault(WALL_CLOCK_JUMP, Scope.NONE, catalog::jumpWallClock),
