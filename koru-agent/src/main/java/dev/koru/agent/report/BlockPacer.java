@@ -7,7 +7,8 @@ import java.util.random.RandomGenerator;
  *
  * <p>A thousand robots can share an uplink whose queue holds a fraction of a packet for each, so no window can do this. Each
  * sample of the queueing delay instead grants a budget: a rate times the elapsed time, reduced by that delay. The rate follows
- * the delay more slowly. See journal/uplink-pacing.md.
+ * the delay more slowly. Blocks that passed without a queue are replaced at once, so a few robots fill an idle uplink within round
+ * trips. See journal/uplink-pacing.md.
  */
 final class BlockPacer {
     private static final double TARGET_DELAY_MILLIS = 180;
@@ -36,6 +37,17 @@ final class BlockPacer {
 
     /** A whole site can return from an outage at once. */
     private static final double RESTART_BYTES_PER_SECOND = 250;
+
+    /**
+     * The least rate while a site's handshakes and repeated summaries fill the queue. They end by themselves, so they reduce only
+     * the budget. A lower rate would leave the uplink idle afterwards.
+     */
+    private static final double RECOVERY_BYTES_PER_SECOND = 500;
+
+    private static final long RECOVERY_MILLIS = 20_000;
+
+    /** The summaries of a 12 s outage take this long on an uplink that is a fifth short of its site's load. */
+    private static final long MAX_RESUMPTION_DELAY_MILLIS = 3000;
 
     /** The most that a robot keeps without using it. */
     private static final double IDLE_BYTES_PER_SECOND = 2000;
@@ -70,12 +82,14 @@ final class BlockPacer {
     private double budgetBytes;
     private double roundingFraction;
     private long sentBytes;
+    private int pingedBytes;
     private boolean limited;
     private long sampleTimeMillis;
     private long answerDeadlineMillis = Long.MAX_VALUE;
     private long previousDelayMillis;
     private long slowStartTimeMillis = Long.MIN_VALUE;
     private long congestedUntilMillis = Long.MIN_VALUE;
+    private long recoveryEndMillis = Long.MIN_VALUE;
     private long lossTimeMillis = Long.MIN_VALUE;
     private long saturatedUntilMillis = Long.MIN_VALUE;
 
@@ -101,9 +115,12 @@ final class BlockPacer {
     /** Paces timely reports too, because those of the outage would arrive in one burst. */
     void assumeCongestion(long nowMillis) {
         congestedUntilMillis = nowMillis + CONGESTION_MEMORY_MILLIS;
+        recoveryEndMillis = nowMillis + RECOVERY_MILLIS;
     }
 
-    void recordPing(long nowMillis) {
+    /** {@code blockBytes} is the size of the reports in the ping's frame. */
+    void recordPing(int blockBytes, long nowMillis) {
+        pingedBytes += blockBytes;
         answerDeadlineMillis = Math.min(answerDeadlineMillis, nowMillis + MAX_ANSWER_WAIT_MILLIS);
     }
 
@@ -142,7 +159,8 @@ final class BlockPacer {
         if (delayMillis > OUTAGE_DELAY_MILLIS) {
             rate = Math.min(rate, RESTART_BYTES_PER_SECOND);
         }
-        bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, Math.min(MAX_BYTES_PER_SECOND, rate));
+        double minRate = nowMillis < recoveryEndMillis ? RECOVERY_BYTES_PER_SECOND : MIN_BYTES_PER_SECOND;
+        bytesPerSecond = Math.max(minRate, Math.min(MAX_BYTES_PER_SECOND, rate));
         grantBudget(delayMillis, elapsedSeconds);
     }
 
@@ -157,6 +175,10 @@ final class BlockPacer {
                 MIN_BYTES_PER_SECOND * elapsedSeconds,
                 budgetFraction
                         * Math.min(bytesPerSecond * MAX_BUDGET_SECONDS, unusedBytes + bytesPerSecond * elapsedSeconds));
+        if (delayMillis <= FULL_BUDGET_DELAY_MILLIS) {
+            budgetBytes = Math.max(budgetBytes, (delayMillis <= SLOW_START_DELAY_MILLIS ? 2 : 1) * pingedBytes);
+        }
+        pingedBytes = 0;
         roundingFraction = random.nextDouble();
         enabled = true;
         limited = false;
@@ -190,6 +212,20 @@ final class BlockPacer {
     /** Returns true if a block waits for the budget of the next sample. */
     boolean isLimited() {
         return limited;
+    }
+
+    /** Returns true if a frame with blocks needs a ping, because its answer would probably admit the next ones. */
+    boolean needsBlockSample() {
+        return limited && previousDelayMillis <= FULL_BUDGET_DELAY_MILLIS;
+    }
+
+    /** Returns the time for which a robot holds back its data after an outage, at the latest delay. */
+    long drawResumptionDelayMillis() {
+        double fraction = (previousDelayMillis - FULL_BUDGET_DELAY_MILLIS)
+                / (NO_BUDGET_DELAY_MILLIS - FULL_BUDGET_DELAY_MILLIS);
+        return enabled && fraction > 0
+                ? (long) (random.nextDouble() * Math.min(1, fraction) * MAX_RESUMPTION_DELAY_MILLIS)
+                : 0;
     }
 
     /** Returns true if the robot should send fewer summaries. */

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 /**
  * Sends summaries, blocks and the status in frames, at half of the rates that {@link RobotLimits} allows. It keeps the
  * newest 128 unacknowledged summaries until they expire. Their raw reports stay in the spool, and only
- * those wait for a {@link BlockPacer}.
+ * those wait for a {@link BlockPacer}. After an outage a ping goes first, because a whole site may be returning.
  * Confined to the agent's event loop.
  */
 public final class FrameSender {
@@ -41,6 +41,9 @@ public final class FrameSender {
 
     /** A frame requests an acknowledgement every 2 s. Each one costs a packet, and shows that the gateway runs. */
     private static final int ACKNOWLEDGEMENT_PERIOD_MILLIS = 1100;
+
+    /** A gateway that has been healthy for less time answers late by itself, which says nothing about the uplink. */
+    private static final int MIN_GATEWAY_HEALTHY_SECONDS = 10;
 
     private static final int RATE_LIMIT_RETRY_MILLIS = 100;
     /** A lease nonce is the send time, shifted to make room for several frames in one millisecond. */
@@ -91,6 +94,12 @@ public final class FrameSender {
     private boolean connected;
     private boolean pingAnswered;
     private boolean frameRequired;
+    private boolean gatewaysAnswerPings;
+    private boolean awaitingFirstAnswer;
+
+    /** No summary or block is sent before this time. */
+    private long resumeTimeMillis = Long.MIN_VALUE;
+
     private long acknowledgementDueMillis = Long.MIN_VALUE;
     private int acknowledgementDelayMillis;
     private FrameEncoder encoder = new FrameEncoder(0);
@@ -157,6 +166,7 @@ public final class FrameSender {
             pacer.restartAfterOutage(nowMillis);
             if (lastContactMillis != Long.MIN_VALUE) {
                 pacer.assumeCongestion(nowMillis);
+                awaitingFirstAnswer = gatewaysAnswerPings;
             }
         }
         lastContactMillis = nowMillis;
@@ -178,6 +188,11 @@ public final class FrameSender {
         if (!pingAnswered) {
             pacer.disablePacing();
         }
+        if (awaitingFirstAnswer && acknowledgement.getHealthySeconds() >= MIN_GATEWAY_HEALTHY_SECONDS) {
+            resumeTimeMillis = eventLoop.getTimeMillis() + pacer.drawResumptionDelayMillis();
+        }
+        gatewaysAnswerPings |= acknowledgement.getPing() != 0;
+        awaitingFirstAnswer = false;
         while (!summaries.isEmpty()
                 && summaries.get(0).summary().getSequence() <= acknowledgement.getSummarySequence()) {
             QueuedSummary stored = summaries.get(0);
@@ -240,6 +255,8 @@ public final class FrameSender {
             onDone.run();
             return;
         }
+        awaitingFirstAnswer = false;
+        resumeTimeMillis = Long.MIN_VALUE;
         requestAcknowledgement();
         flush();
         eventLoop.schedule(
@@ -293,26 +310,12 @@ public final class FrameSender {
             flushTimer.setDelay(RATE_LIMIT_RETRY_MILLIS);
             return;
         }
-        ReportFrame.Builder frame = ReportFrame.newBuilder().addAllBlocks(spool.takeBlocks(nowMillis, pacer));
-        int summaryBytes = 0;
-        while (sentSummaryCount < summaries.size()
-                && summaryBytes < MAX_SUMMARY_BYTES_PER_FRAME
-                && summaryLimiter.tryAcquire(1, nowMillis)) {
-            QueuedSummary queued = summaries.get(sentSummaryCount++);
-            summaryBytes += queued.summary().getSerializedSize();
-            frame.addSummaries(queued.toWire(nowMillis));
-        }
-
+        boolean paused = awaitingFirstAnswer || nowMillis < resumeTimeMillis;
+        ReportFrame.Builder frame = paused ? ReportFrame.newBuilder() : takeData(nowMillis);
         if (frame.getSummariesCount() + frame.getBlocksCount() > 0
                 || frameRequired
-                || nowMillis >= getHeartbeatTimeMillis()) {
-            if (frameRequired
-                    || nowMillis >= acknowledgementDueMillis + (pacer.isLimited() ? 0 : acknowledgementDelayMillis)
-                    || (pacer.needsSample() && frame.getSummariesCount() > 0)) {
-                frame.setAcknowledgementRequested(true);
-                pacer.recordPing(nowMillis);
-                acknowledgementDueMillis = nowMillis + ACKNOWLEDGEMENT_PERIOD_MILLIS;
-            }
+                || (!paused && nowMillis >= getHeartbeatTimeMillis())) {
+            addPingIfDue(frame, nowMillis);
             frameRequired = false;
             if (!statusSent) {
                 statusSent = true;
@@ -323,10 +326,44 @@ public final class FrameSender {
             lastNonce = Math.max(lastNonce + 1, (nowMillis - startMillis) << NONCE_COUNTER_BITS);
             output.accept(encoder.finishFrame(frame.setLeaseNonce(lastNonce), nowMillis));
         }
-        flushTimer.setDeadline(
-                sentSummaryCount < summaries.size() || spool.isFrameFull()
-                        ? nowMillis + RATE_LIMIT_RETRY_MILLIS
-                        : getHeartbeatTimeMillis());
+        if (awaitingFirstAnswer) {
+            flushTimer.cancel();
+        } else if (paused) {
+            flushTimer.setDeadline(resumeTimeMillis);
+        } else if (sentSummaryCount < summaries.size() || spool.isFrameFull()) {
+            flushTimer.setDelay(RATE_LIMIT_RETRY_MILLIS);
+        } else {
+            flushTimer.setDeadline(getHeartbeatTimeMillis());
+        }
+    }
+
+    private ReportFrame.Builder takeData(long nowMillis) {
+        ReportFrame.Builder frame = ReportFrame.newBuilder().addAllBlocks(spool.takeBlocks(nowMillis, pacer));
+        int summaryBytes = 0;
+        while (sentSummaryCount < summaries.size()
+                && summaryBytes < MAX_SUMMARY_BYTES_PER_FRAME
+                && summaryLimiter.tryAcquire(1, nowMillis)) {
+            QueuedSummary queued = summaries.get(sentSummaryCount++);
+            summaryBytes += queued.summary().getSerializedSize();
+            frame.addSummaries(queued.toWire(nowMillis));
+        }
+        return frame;
+    }
+
+    private void addPingIfDue(ReportFrame.Builder frame, long nowMillis) {
+        if (frameRequired
+                || nowMillis >= acknowledgementDueMillis + (pacer.isLimited() ? 0 : acknowledgementDelayMillis)
+                || (pacer.needsSample() && frame.getSummariesCount() > 0)) {
+            acknowledgementDueMillis = nowMillis + ACKNOWLEDGEMENT_PERIOD_MILLIS;
+        } else if (frame.getBlocksCount() == 0 || !pacer.needsBlockSample()) {
+            return;
+        }
+        frame.setAcknowledgementRequested(true);
+        pacer.recordPing(
+                frame.getBlocksList().stream()
+                        .mapToInt(block -> block.getReports().size())
+                        .sum(),
+                nowMillis);
     }
 
     private long getHeartbeatTimeMillis() {

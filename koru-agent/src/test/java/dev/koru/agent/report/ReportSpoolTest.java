@@ -82,11 +82,10 @@ class ReportSpoolTest extends SingleRobotFixture {
         assertThat(cluster.listBlocks())
                 .filteredOn(block -> block.getFirstSequence() + block.getReportCount() == 10_001)
                 .hasSize(40);
-        cluster.runSeconds(3);
         assertThat(robots)
                 .filteredOn(online -> online.agent.getUnacknowledgedReportCount() == 0)
                 .hasSizeBetween(1, 20);
-        cluster.runSeconds(11);
+        cluster.runSeconds(14);
         assertThat(robots).allMatch(online -> online.agent.getUnacknowledgedReportCount() == 0);
     }
 

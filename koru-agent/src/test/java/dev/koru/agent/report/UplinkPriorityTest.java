@@ -6,10 +6,13 @@ import dev.koru.agent.FakeCluster;
 import dev.koru.agent.SimulatedRobot;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.ReportBlock;
+import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.Summary;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One robot with 100 reports a second. */
 class UplinkPriorityTest {
@@ -66,6 +69,25 @@ class UplinkPriorityTest {
         robot.submitReports(REPORT, REPORT_COUNT);
 
         assertThat(countSentReports()).isBetween(REPORT_COUNT - 100, REPORT_COUNT + 100);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "400, 3500"})
+    void summariesOfAnOutageFollowTheAnswerToAPing(int queueMillis, int maxWaitMillis) {
+        robot.disconnect();
+        robot.submitReports(REPORT, 1200);
+        cluster.frames.clear();
+        cluster.acknowledgementDelay = () -> Duration.ofMillis(queueMillis);
+        cluster.simulation.getNetwork().heal();
+        cluster.simulation.runUntil(
+                () -> cluster.frames.stream().anyMatch(ReportFrame::hasStatus), Duration.ofSeconds(20));
+        cluster.frames.removeIf(frame -> !frame.hasStatus());
+        assertThat(cluster.listSummaries()).isEmpty();
+        assertThat(cluster.listBlocks()).isEmpty();
+
+        cluster.simulation.runFor(Duration.ofMillis(100 + maxWaitMillis));
+
+        assertThat(cluster.listSummaries()).hasSizeGreaterThan(10);
     }
 
     private int countSentReports() {

@@ -241,6 +241,10 @@ final class RobotLink implements Network {
 
         private void closeWithReason(String reason) {
             if (!closed) {
+                if (socket == null && sender != null) {
+                    // A socket that is closed before it has connected sends no handshake.
+                    sender.discardMessages();
+                }
                 closed = true;
                 open = false;
                 transmitBytes(
