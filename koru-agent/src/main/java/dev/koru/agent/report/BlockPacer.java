@@ -221,8 +221,8 @@ final class BlockPacer {
 
     /** Returns the time for which a robot holds back its data after an outage, at the latest delay. */
     long drawResumptionDelayMillis() {
-        double fraction = (previousDelayMillis - FULL_BUDGET_DELAY_MILLIS)
-                / (NO_BUDGET_DELAY_MILLIS - FULL_BUDGET_DELAY_MILLIS);
+        double fraction =
+                (previousDelayMillis - FULL_BUDGET_DELAY_MILLIS) / (NO_BUDGET_DELAY_MILLIS - FULL_BUDGET_DELAY_MILLIS);
         return enabled && fraction > 0
                 ? (long) (random.nextDouble() * Math.min(1, fraction) * MAX_RESUMPTION_DELAY_MILLIS)
                 : 0;

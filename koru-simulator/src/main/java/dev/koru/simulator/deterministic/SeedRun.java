@@ -18,7 +18,6 @@ import dev.koru.simulator.history.ExactTimelines;
 import dev.koru.simulator.history.History;
 import dev.koru.simulator.history.HistoryChecker;
 import dev.koru.simulator.history.Interval;
-import dev.koru.simulator.history.Rule;
 import dev.koru.simulator.history.Violations;
 import dev.koru.simulator.wire.RobotHistory;
 import dev.koru.testkit.Simulation;
@@ -354,12 +353,11 @@ public final class SeedRun {
                 faults.listOutages(),
                 totals,
                 endMillis);
-        Violations violations = HistoryChecker.checkHistory(history, operator.getComponentsByDigest(), BOUNDS);
-        if (requirements.isPresent()) {
-            // A required component waits without a model, and a dependent switches without a decision about its own.
-            violations.discardRule(Rule.ROBOT_STOPPED);
-            violations.discardRule(Rule.SWITCH_WITHOUT_DECISION);
-        }
+        Violations violations = HistoryChecker.checkHistory(
+                history,
+                operator.getComponentsByDigest(),
+                requirements.map(VirtualRequirements::getModelsById).orElse(Map.of()),
+                BOUNDS);
         List<String> failures = new ArrayList<>(violations.getExamples());
         requirements.ifPresent(present -> robots.forEach(robot -> failures.addAll(present.findViolations(robot))));
         if (!faults.includesWallClockJumps()) {

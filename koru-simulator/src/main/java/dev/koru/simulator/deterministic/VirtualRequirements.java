@@ -29,6 +29,10 @@ final class VirtualRequirements {
         requiring = false;
     }
 
+    Map<Long, ModelManifest> getModelsById() {
+        return modelsById;
+    }
+
     List<String> findViolations(RobotHistory robot) {
         return CompatibleModels.findViolations(robot, modelsById);
     }

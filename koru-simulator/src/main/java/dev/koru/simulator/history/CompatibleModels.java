@@ -1,13 +1,19 @@
 package dev.koru.simulator.history;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.koru.protocol.Components;
 import dev.koru.protocol.Requirements;
 import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.simulator.wire.ReceivedDirective;
 import dev.koru.simulator.wire.RobotEvent;
 import dev.koru.simulator.wire.RobotHistory;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
 
 /**
  * No robot runs a combination of models that a requirement forbids. A model counts as running from the start of the switch to it
@@ -38,6 +44,83 @@ public final class CompatibleModels {
                                     robot.getRobotName(), dependent, Requirements.formatRequirements(model), other)));
         }
         return violations;
+    }
+
+    /** Returns {@link #isForcedSwitch} for a robot's name and the event that starts a switch of {@code component}. */
+    static BiPredicate<String, RobotEvent> findForcedSwitches(
+            History history, String component, Map<Long, ModelManifest> modelsById) {
+        return (robotName, event) -> !modelsById.isEmpty()
+                && history.robots().stream()
+                        .anyMatch(robot -> robot.getRobotName().equals(robotName)
+                                && isForcedSwitch(
+                                        robot,
+                                        component,
+                                        event.getSwitchStartedModelId(),
+                                        event.getTimeMillis(),
+                                        modelsById));
+    }
+
+    /**
+     * Returns whether a requirement forces a component to stop or to leave its assigned model at {@code timeMillis}. A dependent
+     * must leave once the required component has or is going to an older version. That one must stop while the dependent still runs.
+     */
+    static boolean isForcedSwitch(
+            RobotHistory robot, String component, long modelId, long timeMillis, Map<Long, ModelManifest> modelsById) {
+        Map<String, RobotHistory> others = new TreeMap<>(robot.getComponentHistoriesMap());
+        others.put(Components.MAIN, robot);
+        RobotHistory own = requireNonNull(others.remove(component));
+        BiPredicate<Long, Map.Entry<String, Long>> accepts = (dependentId, required) -> Requirements.accepts(
+                modelsById.getOrDefault(dependentId, ModelManifest.getDefaultInstance()),
+                required.getKey(),
+                modelsById.getOrDefault(required.getValue(), ModelManifest.getDefaultInstance()));
+        for (Map.Entry<String, RobotHistory> other : others.entrySet()) {
+            for (long leftId : List.of(findStartedModel(own, timeMillis - 1), findKnownGoodModel(own, timeMillis))) {
+                if (listDestinations(other.getValue(), timeMillis).stream()
+                        .anyMatch(requiredId -> !accepts.test(leftId, Map.entry(other.getKey(), requiredId)))) {
+                    return true;
+                }
+            }
+            for (Period dependent : listPeriods(other.getKey(), other.getValue())) {
+                if (modelId == 0
+                        && dependent.startMillis() <= timeMillis
+                        && timeMillis <= dependent.endMillis()
+                        && listDestinations(own, timeMillis).stream()
+                                .anyMatch(requiredId ->
+                                        !accepts.test(dependent.modelId(), Map.entry(component, requiredId)))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Returns the component's assigned known-good model, and the one that it runs or, if it is stopped, runs next. */
+    private static List<Long> listDestinations(RobotHistory history, long timeMillis) {
+        long modelId = findStartedModel(history, timeMillis);
+        if (modelId == 0) {
+            modelId = history.getEventsList().stream()
+                    .filter(event -> event.getTimeMillis() >= timeMillis && event.getSwitchStartedModelId() != 0)
+                    .mapToLong(RobotEvent::getSwitchStartedModelId)
+                    .findFirst()
+                    .orElse(0);
+        }
+        return List.of(modelId, findKnownGoodModel(history, timeMillis));
+    }
+
+    private static long findStartedModel(RobotHistory history, long timeMillis) {
+        return history.getEventsList().stream()
+                .filter(event -> event.getTimeMillis() <= timeMillis && event.hasSwitchStartedModelId())
+                .mapToLong(RobotEvent::getSwitchStartedModelId)
+                .reduce(0, (earlier, later) -> later);
+    }
+
+    private static long findKnownGoodModel(RobotHistory history, long timeMillis) {
+        return history.getEventsList().stream()
+                .filter(event -> event.getTimeMillis() <= timeMillis)
+                .flatMap(event -> RobotTimeline.findDirective(event).stream())
+                .max(Comparator.comparing(DecisionLog::getStamp))
+                .map(ReceivedDirective::getKnownGoodModelId)
+                .orElse(history.getInstalledModelId());
     }
 
     private static List<Period> listPeriods(String component, RobotHistory history) {

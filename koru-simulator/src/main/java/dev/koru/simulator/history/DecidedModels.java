@@ -4,12 +4,16 @@ import dev.koru.simulator.wire.ReceivedDirective;
 import dev.koru.simulator.wire.RobotEvent;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BiPredicate;
 
 /**
  * Only a decision or a hold changes a robot's known-good model, no revoked model returns, a robot follows a probe to the old model,
  * and no rollback stops it unless a move has just left it without a usable model. No simulated operator orders a stop.
+ *
+ * @param forcedSwitches whether a requirement between components forces a switch of the named robot
  */
-record DecidedModels(History history, DecisionLog log, Bounds bounds) implements Invariant {
+record DecidedModels(History history, DecisionLog log, Bounds bounds, BiPredicate<String, RobotEvent> forcedSwitches)
+        implements Invariant {
     @Override
     public void checkRobot(RobotTimeline robot, Violations violations) {
         ReceivedDirective newest = ReceivedDirective.getDefaultInstance();
@@ -62,7 +66,8 @@ record DecidedModels(History history, DecisionLog log, Bounds bounds) implements
                         && !log.hasRollback(activation.modelId()))) {
             brokenRule = Rule.SWITCH_WITHOUT_DECISION;
         }
-        if (brokenRule != null) {
+        if (brokenRule == Rule.REVOKED_MODEL_ACTIVATED
+                || (brokenRule != null && !forcedSwitches.test(robot.getName(), event))) {
             violations.add(
                     brokenRule,
                     "%s switched to model %016x at %d ms, with its directive at %s"

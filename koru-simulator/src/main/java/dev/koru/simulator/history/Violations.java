@@ -32,11 +32,6 @@ public final class Violations {
         return counts.getOrDefault(rule, 0L);
     }
 
-    public void discardRule(Rule rule) {
-        counts.remove(rule);
-        examples.remove(rule);
-    }
-
     public List<String> getExamples() {
         return examples.values().stream().flatMap(List::stream).toList();
     }

@@ -59,6 +59,7 @@ record RunEvaluator(
                 history,
                 log,
                 context.mapOtherComponents(),
+                Map.of(),
                 Bounds.withTolerances(2 * context.workers().getClockErrorMillis(), 0));
 
         context.clock().printProgress("The history has " + violations.getTotalCount() + " violations");

@@ -2,8 +2,10 @@ package dev.koru.simulator.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.protocol.Components;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.simulator.wire.RobotHistory;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,6 +35,22 @@ class CompatibleModelsTest {
                                 .build(),
                         MODELS))
                 .hasSize(expectedCount);
+    }
+
+    /** Both components stop at 1,000 ms. Perception then runs {@code nextPerceptionId}, which it has been assigned. */
+    @ParameterizedTest
+    @CsvSource({"3, 1, true", "3, 2, false", "4, 1, false"})
+    void onlyABrokenRequirementForcesAStop(long mainModelId, long nextPerceptionId, boolean expectedForced) {
+        RobotHistory.Builder main = addSwitch(addSwitch(RobotHistory.newBuilder(), mainModelId, 0), 0, 1000);
+        RobotHistory.Builder perception = addSwitch(RobotHistory.newBuilder(), NEW_PERCEPTION_ID, 0);
+        perception.addEventsBuilder().setTimeMillis(1000).getDirectiveBuilder().setKnownGoodModelId(nextPerceptionId);
+        addSwitch(addSwitch(perception, 0, 1000), nextPerceptionId, 1100);
+        RobotHistory robot =
+                main.putComponentHistories("perception", perception.build()).build();
+
+        assertThat(List.of(Components.MAIN, "perception"))
+                .allMatch(component ->
+                        CompatibleModels.isForcedSwitch(robot, component, 0, 1000, MODELS) == expectedForced);
     }
 
     private static RobotHistory.Builder addSwitch(RobotHistory.Builder history, long modelId, long startMillis) {
