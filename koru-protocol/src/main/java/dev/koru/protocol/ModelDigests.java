@@ -7,11 +7,10 @@ import java.security.DigestOutputStream;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.HexFormat;
-import java.util.regex.Pattern;
 
 /** A model is identified by the lowercase hexadecimal SHA-256 digest of its file. */
 public final class ModelDigests {
-    private static final Pattern FORMAT = Pattern.compile("[0-9a-f]{64}");
+    private static final int LENGTH = 64;
 
     private ModelDigests() {}
 
@@ -35,7 +34,16 @@ public final class ModelDigests {
     }
 
     public static boolean isValid(String digest) {
-        return FORMAT.matcher(digest).matches();
+        if (digest.length() != LENGTH) {
+            return false;
+        }
+        for (int index = 0; index < LENGTH; index++) {
+            char digit = digest.charAt(index);
+            if ((digit < '0' || digit > '9') && (digit < 'a' || digit > 'f')) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns the first 64 bits of {@code digest}, which reports carry, or 0 for the empty string. */

@@ -115,11 +115,11 @@ final class RobotDriver implements RobotHost {
         List<HealthReport> reports = generator.createReports(
                 timeMillis, site.isWorking(robotIndex), millis -> site.drawSuccessfulPicks(robotIndex, millis));
         if (!reports.isEmpty()) {
-            tracer.addReport(
-                    timeMillis,
-                    reports.get(reports.size() - 1),
-                    reports.stream().mapToInt(HealthReport::pickAttemptCount).sum(),
-                    runningModelId);
+            int pickAttemptCount = 0;
+            for (HealthReport report : reports) {
+                pickAttemptCount += report.pickAttemptCount();
+            }
+            tracer.addReport(timeMillis, reports.get(reports.size() - 1), pickAttemptCount, runningModelId);
             shard.scheduleEffect(timeMillis, () -> {
                 reports.forEach(robot::submitReport);
                 metrics.producedReports.add(reports.size());
