@@ -22,7 +22,8 @@ public final class ErrorBudget {
     private static final double FIRST_METRIC_SHARE = 0.6;
     private static final double FLEET_SHARE = 0.85;
     private static final int MIN_NOMINAL_PROBE_COUNT = 10;
-    private static final int SHORT_SERIES_COUNT = 2;
+    private static final int SHORT_SERIES_COUNT = 1;
+    private static final double SHORT_SERIES_SHARE = 0.75;
 
     /** The kinds of probe, each with its own share. Ordinals are part of the stored format. */
     public enum ProbeTier {
@@ -77,12 +78,12 @@ public final class ErrorBudget {
     /** Returns the level of a tier's {@code number}-th probe, from 1. */
     public double getProbeLevel(ProbeTier tier, int number) {
         boolean local = tier == ProbeTier.COHORT || tier == ProbeTier.SITE;
-        // Most bad models are bad from their first hours, so half of the share goes to a short series.
+        // Most bad models are bad from their first hours, so most of the share goes to a short series.
+        double longShare = getSeriesShare(number, Math.max(MIN_NOMINAL_PROBE_COUNT, local ? layout.getSiteCount() : 0));
         return budget
                 * tier.share
-                * (getSeriesShare(number, SHORT_SERIES_COUNT)
-                        + getSeriesShare(number, Math.max(MIN_NOMINAL_PROBE_COUNT, local ? layout.getSiteCount() : 0)))
-                / 2;
+                * (SHORT_SERIES_SHARE * getSeriesShare(number, SHORT_SERIES_COUNT)
+                        + (1 - SHORT_SERIES_SHARE) * longShare);
     }
 
     private double getRateShare(int stageIndex) {

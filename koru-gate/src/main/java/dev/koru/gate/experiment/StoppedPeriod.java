@@ -1,7 +1,5 @@
 package dev.koru.gate.experiment;
 
-import java.util.Arrays;
-
 /**
  * The bet on one coin flip, which gave one cohort the candidate with {@code probability}. The period stops by a rule that reads
  * only event times. If the candidate changes nothing, those do not depend on the coin, so neither does the likelihood ratio L,
@@ -9,11 +7,8 @@ import java.util.Arrays;
  * rate} or {@code ratio} costs only power. Times are seconds from the start of the counting.
  */
 public final class StoppedPeriod {
-    /** Each bet is on the ratio to one of these powers. */
-    private static final double[] BET_EXPONENTS = {0.6, 1};
-
     /** A harmed scope can have a spared cohort, or a wrong baseline. This bounds the loss of one period. */
-    private static final double UNHARMED_PROBABILITY = 0.08;
+    private static final double UNHARMED_PROBABILITY = 0.04;
 
     private static final double MAX_LOG_RATIO = Math.log(1000);
     private static final double FLOOD_LOG_RATIO = Math.log(100);
@@ -110,12 +105,10 @@ public final class StoppedPeriod {
         return hasStoppedEarly() || seconds > timeoutSeconds;
     }
 
-    /** Returns the log payoff of each bet, as if no further event occurred before the timeout. */
-    public double[] computeLogPayoffs(boolean onCandidate) {
-        return Arrays.stream(BET_EXPONENTS)
-                .map(exponent -> computeLogRatio(Math.pow(ratio, exponent)))
-                .map(logRatio -> (onCandidate ? logRatio : 0) - Math.log1p(probability * Math.expm1(logRatio)))
-                .toArray();
+    /** Returns the log payoff, as if no further event occurred before the timeout. */
+    public double computeLogPayoff(boolean onCandidate) {
+        double logRatio = computeLogRatio();
+        return (onCandidate ? logRatio : 0) - Math.log1p(probability * Math.expm1(logRatio));
     }
 
     private boolean hasStoppedEarly() {
@@ -124,7 +117,7 @@ public final class StoppedPeriod {
                 || changeScore >= changeThreshold + (lastEventSeconds < changeSeconds ? EARLY_THRESHOLD_INCREASE : 0);
     }
 
-    private double computeLogRatio(double bet) {
+    private double computeLogRatio() {
         if (eventLimit == Integer.MAX_VALUE) {
             if (!hasStoppedEarly()) {
                 return NO_CHANGE_LOG_RATIO;
@@ -137,7 +130,7 @@ public final class StoppedPeriod {
             return FLOOD_LOG_RATIO;
         }
         double seconds = hasStoppedEarly() ? lastEventSeconds : timeoutSeconds;
-        double logRatio = Math.min(MAX_LOG_RATIO, eventCount * Math.log(bet) - (bet - 1) * rate * seconds);
+        double logRatio = Math.min(MAX_LOG_RATIO, eventCount * Math.log(ratio) - (ratio - 1) * rate * seconds);
         return Math.log(UNHARMED_PROBABILITY + (1 - UNHARMED_PROBABILITY) * Math.exp(logRatio));
     }
 }

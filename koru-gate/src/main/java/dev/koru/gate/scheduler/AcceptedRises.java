@@ -4,8 +4,10 @@ import dev.koru.gate.design.Layout;
 import dev.koru.gate.detector.canary.ArmCounts;
 import dev.koru.gate.proto.OffsetRecord;
 import dev.koru.gate.state.EventLog;
+import dev.koru.gate.state.Finding;
 import dev.koru.gate.state.RolloutContext;
 import dev.koru.gate.state.WorkLog;
+import dev.koru.gate.step.Decision;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
@@ -30,6 +32,7 @@ final class AcceptedRises {
     private static final double WAIT_GROWTH = 2;
 
     private static final int MIN_WIDE_COHORT_COUNT = 8;
+    private static final double LARGE_RISE_RATIO = 2.5;
 
     // An offset ends early once the events of one of these latest windows have this log likelihood ratio against it.
     private static final long[] END_WINDOW_MILLIS = {240_000, 960_000, 3_840_000};
@@ -40,18 +43,43 @@ final class AcceptedRises {
     /** Returns for how long a large rise in {@code scope} must continue on the old model. A local one, which is mostly a shock, waits only if it recurs. */
     static long computeWaitMillis(RolloutContext context, int scope, long startMillis) {
         int count = countRecurrences(context, scope, startMillis);
-        double millis = isWide(context.layout, scope)
-                ? (double) WIDE_WAIT_MILLIS * Math.pow(WAIT_GROWTH, count)
-                : count == 0 ? 0 : (double) LOCAL_WAIT_MILLIS * Math.pow(WAIT_GROWTH, count - 1);
-        // The gate of another component needs time to withdraw a candidate that may be the cause.
-        if (context.streamEligible(scope).anyMatch(cohort -> context.blame.hasOtherCandidate(cohort, 1))) {
-            millis = Math.max(millis, (double) LOCAL_WAIT_MILLIS);
+        if (isWide(context.layout, scope)) {
+            return computeWideWaitMillis(count);
         }
-        return Math.round(Math.min((double) MAX_WAIT_MILLIS, millis));
+        return count == 0
+                ? computeAttributionMillis(context, scope)
+                : Math.min(WIDE_WAIT_MILLIS, computeBackoffMillis(LOCAL_WAIT_MILLIS, count - 1));
     }
 
-    /** Multiplies the offsets in the scope of {@code probe} by {@code levels}, which is by index in the probe's metrics. */
-    static void acceptRise(SequentialProbe probe, IntToDoubleFunction levels, boolean flooded) {
+    /** Returns the time that the gate of another component needs to withdraw a candidate that may be the cause. */
+    static long computeAttributionMillis(RolloutContext context, int scope) {
+        return context.streamEligible(scope).anyMatch(cohort -> context.blame.hasOtherCandidate(cohort, 1))
+                ? LOCAL_WAIT_MILLIS
+                : 0;
+    }
+
+    static long computeWideWaitMillis(int recurrenceCount) {
+        return computeBackoffMillis(WIDE_WAIT_MILLIS, recurrenceCount);
+    }
+
+    /** Pages if the scope of {@code probe} is pooled, and its accepted rise is large. */
+    static void reportLargeRise(Probe probe, Decision decision) {
+        int scope = probe.state.getScope();
+        if (probe.context.layout.isPooled(scope)
+                && probe.context.offsets.getFactor(scope, probe.getMetric()) >= LARGE_RISE_RATIO) {
+            decision.reportAlarm(
+                    Finding.ofAnomaly(scope, probe.getMetric(), 1, 1),
+                    "The rate stays at several times its baseline on both models. The candidate can still be the cause, if its harm outlasts a switch or takes hours to build up.");
+        }
+    }
+
+    private static long computeBackoffMillis(long firstMillis, int recurrenceCount) {
+        return Math.round(
+                Math.min((double) MAX_WAIT_MILLIS, (double) firstMillis * Math.pow(WAIT_GROWTH, recurrenceCount)));
+    }
+
+    /** Multiplies the offsets in the scope of {@code probe} by {@code levels}, which is by index in the probe's metrics. Their lifetime begins after {@code holdoutMillis}. */
+    static void acceptRise(SequentialProbe probe, IntToDoubleFunction levels, boolean flooded, long holdoutMillis) {
         RolloutContext context = probe.context;
         int scope = probe.state.getScope();
         int count = countRecurrences(context, scope, probe.state.getStartMillis());
@@ -65,9 +93,10 @@ final class AcceptedRises {
                     metrics[index], (float) (levels.applyAsDouble(index) * offset.getFactors(metrics[index])));
         }
         offset.setExpiryMillis(context.getTimeMillis()
+                        + holdoutMillis
                         + Math.max(
                                 computeLifetimeMillis(count),
-                                2 * probe.state.getSequential().getCarryOverMillis()))
+                                2 * (holdoutMillis + probe.state.getSequential().getCarryOverMillis())))
                 .setClearCount(count + 1)
                 .setFlooded(flooded)
                 .setFloodedMetric(probe.getMetric());
@@ -146,7 +175,7 @@ final class AcceptedRises {
                 (double) FIRST_LIFETIME_MILLIS * Math.pow(LIFETIME_GROWTH, recurrenceCount)));
     }
 
-    private static boolean isWide(Layout layout, int scope) {
+    static boolean isWide(Layout layout, int scope) {
         int cohortCount = layout.getMembers(scope).length;
         return layout.isPooled(scope)
                 && (cohortCount >= MIN_WIDE_COHORT_COUNT || cohortCount == layout.getCohortCount());

@@ -55,7 +55,7 @@ final class AgedCohorts {
         state = probe.state;
     }
 
-    /** Moves the working cohorts that have run the candidate longest out of the probe's sample, unless it has only a few. */
+    /** Moves the working cohorts that have run the candidate longest out of the probe's sample, unless it has only a few. If a third have just switched, that is the likelier cause of the rise. */
     void selectCohorts(RandomGenerator random) {
         List<Integer> working = Draw.shuffleValues(probe.streamCohorts().toArray(), random).stream()
                 .filter(cohort -> context.observations.getWorkingCount(cohort) > 0
@@ -66,7 +66,9 @@ final class AgedCohorts {
                                         == 0))
                 .sorted(Comparator.comparingLong(cohort -> -context.assignments.getMillisSinceSwitch(cohort)))
                 .toList();
-        if (working.size() >= MIN_SCOPE_COHORT_COUNT) {
+        if (working.size() >= MIN_SCOPE_COHORT_COUNT
+                && context.assignments.getMillisSinceSwitch(working.get(working.size() * 2 / 3))
+                        >= RecurrentAnomalies.MIN_AGE_MILLIS) {
             List<Integer> aged = working.subList(0, COHORT_COUNT);
             List<Integer> sample = probe.streamCohorts()
                     .boxed()

@@ -44,9 +44,6 @@ public final class ExperimentScheduler {
     /** The oldest cohorts of a scope are those in which a leak can have caused its rise. */
     private static final double START_AGE_QUANTILE = 0.8;
 
-    /** A pooled rise of this ratio pages if a probe accepts it. */
-    private static final double LARGE_RISE_RATIO = 2.8;
-
     private final RolloutContext context;
     private final Layout layout;
     private final Assignments assignments;
@@ -150,6 +147,10 @@ public final class ExperimentScheduler {
         if (!probes.isEmpty()) {
             probes.values().removeIf(probe -> {
                 Probe.Outcome outcome = decision.isFinal() ? Probe.Outcome.OPEN : probe.advanceProbe(decision);
+                if (outcome == Probe.Outcome.CLEAR_EXCEPT_HOLDOUT) {
+                    startHoldout((SequentialProbe) probe, decision);
+                    return false;
+                }
                 if (outcome != Probe.Outcome.OPEN) {
                     endProbe(probe, outcome, decision);
                 }
@@ -164,6 +165,18 @@ public final class ExperimentScheduler {
             startScheduledProbe(decision);
             AcceptedRises.endOffsets(context);
         }
+    }
+
+    private void startHoldout(SequentialProbe probe, Decision decision) {
+        Evidence probeEvidence = describeProbe(probe);
+        int[] released = probe.startHoldout(decision.getRandom());
+        resetSlowTests(probe);
+        Arrays.stream(released).forEach(waitingCohorts::set);
+        decision.addNotice(
+                GateStep.Notice.Kind.KIND_PROBE_CLEARED,
+                Arrays.stream(released),
+                probeEvidence,
+                "The rise has continued on the old model, so these cohorts return to the candidate. The probe's others stay, to show whether it ends later.");
     }
 
     /** Lowers the evidence that later verdicts need for the metrics of the partial rollbacks in {@code decision}. */
@@ -344,6 +357,9 @@ public final class ExperimentScheduler {
 
     /** Adds cohorts of its scope that {@code probe} could not take at its start. */
     private void extendProbe(SequentialProbe probe, int[] cohorts, Finding anomaly, Decision decision) {
+        if (probe.state.getSequential().getHoldout()) {
+            probe.endHoldout();
+        }
         for (int cohort : cohorts) {
             waitingCohorts.clear(cohort);
             probe.addCohort(cohort);
@@ -610,16 +626,9 @@ public final class ExperimentScheduler {
                 if (probe instanceof SequentialProbe sequential) {
                     sequential.resetOdds();
                 }
-                boolean accepted = offsetVersion != context.offsets.getVersion();
-                if (accepted) {
+                if (offsetVersion != context.offsets.getVersion()) {
                     resetSlowTests(probe);
-                }
-                if (accepted
-                        && layout.isPooled(probe.state.getScope())
-                        && context.offsets.getFactor(probe.state.getScope(), probe.getMetric()) >= LARGE_RISE_RATIO) {
-                    decision.reportAlarm(
-                            Finding.ofAnomaly(probe.state.getScope(), probe.state.getMetric(), 1, 1),
-                            "The rate stays at several times its baseline on both models. The candidate can still be the cause, if its harm outlasts a switch or takes hours to build up.");
+                    AcceptedRises.reportLargeRise(probe, decision);
                 }
             } else if (!probe.state.getScheduled() && layout.isPooled(probe.state.getScope())) {
                 DenseProbeBudget.addClear(context, probe.state);

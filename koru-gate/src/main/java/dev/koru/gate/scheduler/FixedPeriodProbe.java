@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
 
 /**
  * A probe of silence, of crashes or of a mild rise, or of any incident metric while the cluster cannot save a {@link SequentialProbe}.
- * Its first period runs all cohorts on the old model, which cuts the exposure.
+ * Unless the rise is mild, its first period runs all cohorts on the old model, which cuts the exposure.
  */
 final class FixedPeriodProbe extends PeriodicProbe implements IncidentProbe {
 
@@ -43,6 +43,12 @@ final class FixedPeriodProbe extends PeriodicProbe implements IncidentProbe {
 
     /** A period of a mild rise has this many events over the squared logarithm of its ratio. */
     private static final double MILD_PERIOD_EVENT_COUNT = 30;
+
+    /** Most mild rises are on both models, so this share keeps the candidate until there is evidence of harm. */
+    private static final double MILD_CANDIDATE_SHARE = 2.0 / 3;
+
+    private static final double MILD_CLEAR_LOG_E_VALUE = -3.5;
+    private static final double MIN_ACCEPTED_MILD_LEVEL = 1.2;
 
     private static final double LOG_CLEAR_LEVEL = Math.log(0.05);
 
@@ -119,6 +125,10 @@ final class FixedPeriodProbe extends PeriodicProbe implements IncidentProbe {
         }
         if (state.getLongWashoutMillis() == 0 && !state.getMild()) {
             state.setLongWashoutMillis(Math.min(TIMEOUT_MILLIS, getOffset().getRiseAgeMillis()));
+        }
+        if (state.getMild()) {
+            startPeriod(decision);
+            return;
         }
         streamSample().forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
         state.setNextDrawMillis(context.getTimeMillis() + ReversalPhase.START_DELAY_MILLIS);
@@ -221,13 +231,14 @@ final class FixedPeriodProbe extends PeriodicProbe implements IncidentProbe {
     Period drawPeriod(int[] cohorts, RandomGenerator random) {
         int scope = state.getScope();
         long washoutMillis = context.assignments.getProbeWashoutMillis();
-        double blockSize = state.getMild() || (state.getSampleSize() > 0 && state.getLongWashoutMillis() > 0)
-                ? 2
-                : computeBlockSize(cohorts.length);
+        double blockSize =
+                state.getSampleSize() > 0 && state.getLongWashoutMillis() > 0 ? 2 : computeBlockSize(cohorts.length);
         state.setPeriodMillis(Math.max(computePeriodMillis(), Math.max(washoutMillis, computeLongPeriodMillis())));
-        Draw draw = blockSize <= 2 && !state.getMild() && getHarmProgress() > MIN_SUSPECT_PROGRESS
+        boolean suspect = getHarmProgress() > MIN_SUSPECT_PROGRESS;
+        double share = state.getMild() ? (suspect ? 0.5 : MILD_CANDIDATE_SHARE) : 1 / Math.max(2, blockSize);
+        Draw draw = blockSize <= 2 && !state.getMild() && suspect
                 ? Draw.drawThird(context.layout, cohorts, random)
-                : Draw.drawShare(context.layout, cohorts, 1 / Math.max(2, blockSize), random);
+                : Draw.drawShare(context.layout, cohorts, share, random);
         if (context.layout.isCohort(scope)) {
             draw = draw.addReferences(Arrays.stream(context.layout.getMembers(context.layout.getSite(scope)))
                     .filter(cohort -> cohort != scope));
@@ -294,7 +305,8 @@ final class FixedPeriodProbe extends PeriodicProbe implements IncidentProbe {
         }
         state.setHarmTests(0, EProcess.addPayoffs(state.getHarmTests(0), payoffs.toArray()));
         return !(isWide() && getHarmProgress() > MIN_SUSPECT_PROGRESS)
-                && computeLogLikelihoodRatio() <= LOG_CLEAR_LEVEL;
+                && (computeLogLikelihoodRatio() <= LOG_CLEAR_LEVEL
+                        || (state.getMild() && getLogEValue() <= MILD_CLEAR_LOG_E_VALUE));
     }
 
     private CountSample createSample(
@@ -406,11 +418,8 @@ final class FixedPeriodProbe extends PeriodicProbe implements IncidentProbe {
         return isWide() ? POOLED_BETS : LOCAL_BETS;
     }
 
-    /** Returns whether the scope is pooled, or is a site that has most of the fleet. */
     private boolean isWide() {
-        return context.layout.isPooled(state.getScope())
-                || (!context.layout.isCohort(state.getScope())
-                        && 2 * context.layout.getMembers(state.getScope()).length > context.layout.getCohortCount());
+        return context.layout.isPooled(state.getScope()) || isDominantSite();
     }
 
     /** Makes the detectors accept the level that the probe saw. */
@@ -418,6 +427,7 @@ final class FixedPeriodProbe extends PeriodicProbe implements IncidentProbe {
     public void saveOutcome(boolean cleared) {
         if (state.getMild()) {
             MildRiseDetector.recordClear(context, state.getScope(), state.getMetric());
+            acceptMildRise();
             return;
         }
         OffsetRecord.Builder offset = getOffset().toBuilder().clearFactors().clearRiseAgeMillis();
@@ -435,6 +445,21 @@ final class FixedPeriodProbe extends PeriodicProbe implements IncidentProbe {
             RecurrentAnomalies.forgetRises(context, state.getScope(), state.getMetric());
         } else if (cleared && computeLevel() < Math.sqrt(state.getSuspectedRatio())) {
             RecurrentAnomalies.recordEndedRise(context, state);
+        }
+    }
+
+    /** Otherwise the rise would keep starting probes of the scope's parts. Only the old arm gives its level. */
+    private void acceptMildRise() {
+        int metric = state.getMetric();
+        double level = (state.getOldObservedCounts(metric) + 1) / (state.getOldExpectedCounts(metric) + 1);
+        if (level >= MIN_ACCEPTED_MILD_LEVEL && !context.offsets.isActive(state.getScope())) {
+            OffsetRecord.Builder offset = getOffset().toBuilder()
+                    .clearFactors()
+                    .clearFlooded()
+                    .addAllFactors(Collections.nCopies(state.getObservedCountsCount(), 1f))
+                    .setFactors(metric, (float) level)
+                    .setExpiryMillis(context.getTimeMillis() + OFFSET_LIFETIME_MILLIS);
+            context.offsets.setOffset(state.getScope(), offset.build());
         }
     }
 

@@ -46,10 +46,6 @@ public final class HoldResponse {
     private static final double DETECTOR_RATIO = 5;
     private static final double GUARD_RATIO = 30;
 
-    // Holds at this many sites, and this share of all, get one probe of the fleet. Each site would need its own proof.
-    private static final int MIN_WIDE_SITE_COUNT = 3;
-    private static final double MIN_WIDE_SITE_SHARE = 0.25;
-
     /** Fewer flooding robots may be faulty. */
     private static final int MIN_FLOODED_ROBOT_COUNT = 3;
 
@@ -238,7 +234,7 @@ public final class HoldResponse {
         List<Integer> waiting =
                 cohortsBySite.values().stream().flatMap(List::stream).toList();
         scheduler.startProbes(
-                cohortsBySite.size() >= Math.max(MIN_WIDE_SITE_COUNT, MIN_WIDE_SITE_SHARE * layout.getSiteCount())
+                ScopeAttribution.concernsFleet(layout, cohortsBySite.size())
                         ? List.of(createAnomaly(layout.getFleetScope(), waiting))
                         : dueSites.stream()
                                 .map(site -> createSiteAnomaly(site, cohortsBySite.getOrDefault(site, List.of())))

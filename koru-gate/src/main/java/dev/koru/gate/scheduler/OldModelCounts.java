@@ -16,7 +16,8 @@ import java.util.stream.IntStream;
 /** Tests whether the rise of a {@link SequentialProbe} continues on the old model, with Wald's sequential test against the expected rate. */
 final class OldModelCounts {
     static final double CONTINUED_RATIO = 3;
-    private static final double MIN_SCORE = -20;
+    private static final double MIN_CONTINUED_RATIO = 2;
+    static final double MIN_SCORE = -20;
 
     // The scores from which the rise has ended or continues, in a scope without events.
     private static final double ENDED_SCORE = 1.5;
@@ -78,7 +79,7 @@ final class OldModelCounts {
         if ((flags & EventLog.COUNTED) != 0) {
             metricCounts[index]++;
             record.setOldCount(record.getOldCount() + 1)
-                    .setContinuationScore(record.getContinuationScore() + Math.log(CONTINUED_RATIO));
+                    .setContinuationScore(record.getContinuationScore() + Math.log(getContinuedRatio()));
         } else {
             repeatsByCohort.put(cohort, new Repeats(countRepeats(cohort) + 1, context.getTimeSeconds()));
         }
@@ -91,7 +92,7 @@ final class OldModelCounts {
         double expectedCount = countedRate * seconds;
         double retention = Math.exp(-Math.min(seconds / MEMORY_SECONDS, expectedCount / MEMORY_EVENT_COUNT));
         record.setContinuationScore(
-                        Math.max(MIN_SCORE, record.getContinuationScore() - (CONTINUED_RATIO - 1) * expectedCount))
+                        Math.max(MIN_SCORE, record.getContinuationScore() - (getContinuedRatio() - 1) * expectedCount))
                 .setOldCount(retention * record.getOldCount())
                 .setOldExpectedCount(retention * (record.getOldExpectedCount() + expectedCount));
         for (int index = 0; index < metricCounts.length; index++) {
@@ -189,6 +190,13 @@ final class OldModelCounts {
         record.clearOldCount().clearOldExpectedCount();
         Arrays.fill(metricCounts, 0);
         Arrays.fill(metricExpectedCounts, 0);
+    }
+
+    /** The tests of windows also find smaller rises, which are neither ended nor continued by CONTINUED_RATIO. */
+    private double getContinuedRatio() {
+        return record.getStartedByOdds()
+                ? CONTINUED_RATIO
+                : Math.max(MIN_CONTINUED_RATIO, Math.min(CONTINUED_RATIO, probe.state.getSuspectedRatio()));
     }
 
     private double getContinuedScore() {

@@ -15,10 +15,13 @@ import java.util.random.RandomGenerator;
  */
 final class PeriodPlanner {
     /** More cohorts add little evidence per event, and each period that ends costs a saved step. */
-    private static final int MAX_COHORT_COUNT = 48;
+    private static final int MAX_COHORT_COUNT = 96;
+
+    /** Nearly half of these return in each round, for hours. */
+    private static final int MAX_BUILD_UP_COHORT_COUNT = 48;
 
     /** The counted events per second on the candidate that the returns of a harmed scope aim for. */
-    private static final double TARGET_EVENT_RATE = 0.06;
+    private static final double TARGET_EVENT_RATE = 0.04;
 
     private static final double MAX_PROBABILITY = 0.25;
 
@@ -30,7 +33,7 @@ final class PeriodPlanner {
     private static final double URGENT_SPEEDUP = 1.6;
 
     /** The scope has a return at least this often on average, unless that needs more than MAX_PROBABILITY. */
-    private static final double MAX_RETURN_INTERVAL_SECONDS = 300;
+    private static final double MAX_RETURN_INTERVAL_SECONDS = 500;
 
     /** Harm may multiply each cohort's rate or add to it. The expected excess follows the rate to this power. */
     private static final double EXCESS_EXPONENT = 0.5;
@@ -43,15 +46,18 @@ final class PeriodPlanner {
     // Once the returns have this log likelihood ratio against harm, further ones cost little and end the probe sooner.
     private static final double DOUBT_LOG_RATIO = -0.3;
     private static final double DOUBT_PROBABILITY = 0.5;
-    private static final double DOUBT_SPEEDUP = 3;
+    private static final double DOUBT_SPEEDUP = 6;
 
-    private static final double MAX_OVERDUE_PROBABILITY = 0.5;
+    private static final double MAX_OVERDUE_PROBABILITY = 0.4;
     private static final double OVERDUE_RETURN_COUNT = 1.5;
     private static final double MIN_RATIO = 2;
     private static final double TYPICAL_PROBABILITY = 0.15;
 
     /** A return's two switches count as this many excess events. */
     private static final double SWITCH_COST = 0.1;
+
+    /** A period bets on the estimated ratio to this power, because an overestimate costs more than an underestimate. */
+    private static final double BET_EXPONENT = 0.85;
 
     private static final int MAX_EVENT_LIMIT = 6;
     private static final double MIN_TIMEOUT_SECONDS = 5;
@@ -118,7 +124,7 @@ final class PeriodPlanner {
                                 .sum());
         // A random few times as many as needed, so that all sites and classes take part, and of those the best.
         cohorts = Draw.shuffleValues(drawable, random).stream()
-                .limit((buildUpMillis > 0 ? 1L : 3L) * MAX_COHORT_COUNT)
+                .limit(buildUpMillis > 0 ? MAX_BUILD_UP_COHORT_COUNT : 2L * MAX_COHORT_COUNT)
                 .sorted(Comparator.comparingDouble(cohort -> -computeWeight(cohort) * rates.applyAsDouble(cohort)))
                 .limit(MAX_COHORT_COUNT)
                 .mapToInt(Integer::intValue)
@@ -161,7 +167,7 @@ final class PeriodPlanner {
     }
 
     boolean hasCapacity(int openPeriodCount) {
-        return openPeriodCount < MAX_COHORT_COUNT;
+        return openPeriodCount < (buildUpMillis > 0 ? MAX_BUILD_UP_COHORT_COUNT : MAX_COHORT_COUNT);
     }
 
     /** A return that is overdue becomes likelier, which bounds the wait. {@code missedProbability} is the mean number of returns in the draws since the latest. */
@@ -203,7 +209,9 @@ final class PeriodPlanner {
         return StoppedPeriod.ofEventLimit(
                 probability,
                 rate,
-                floods ? Math.max(ratio, 1.5 / (FLOOD_TIMEOUT_SECONDS * rate)) : computeRatio(cohort),
+                floods
+                        ? Math.max(ratio, 1.5 / (FLOOD_TIMEOUT_SECONDS * rate))
+                        : Math.pow(computeRatio(cohort), BET_EXPONENT),
                 eventLimit,
                 computeTimeoutSeconds(cohort, eventLimit, rate));
     }

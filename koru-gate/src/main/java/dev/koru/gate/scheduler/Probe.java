@@ -34,6 +34,8 @@ public abstract sealed class Probe implements ProbeView permits PeriodicProbe, S
         OPEN,
         HARM,
         CLEAR,
+        /** The probe continues with a part of its cohorts. */
+        CLEAR_EXCEPT_HOLDOUT,
         UNDECIDED
     }
 
@@ -192,6 +194,14 @@ public abstract sealed class Probe implements ProbeView permits PeriodicProbe, S
                         .streamCohorts()
                         .map(context.layout::getRobotCount)
                         .sum();
+    }
+
+    /** Returns whether the scope is a site that has most of the fleet's cohorts. */
+    boolean isDominantSite() {
+        int scope = state.getScope();
+        return !context.layout.isPooled(scope)
+                && !context.layout.isCohort(scope)
+                && 2 * context.layout.getMembers(scope).length > context.layout.getCohortCount();
     }
 
     double getLogEValue() {

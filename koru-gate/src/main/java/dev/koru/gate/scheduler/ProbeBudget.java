@@ -15,8 +15,8 @@ final class ProbeBudget {
     // The least level of a probe once the gate has rolled back a cohort for the same metric, in the probe's scope or
     // elsewhere.
     // They are not part of the budget, which bounds the probability of a good model's first rollback.
-    private static final double PROVEN_SCOPE_LEVEL = 0.1;
-    private static final double PROVEN_METRIC_LEVEL = 0.002;
+    private static final double PROVEN_SCOPE_LEVEL = 0.2;
+    private static final double PROVEN_METRIC_LEVEL = 0.005;
 
     private final RolloutContext context;
     private final Layout layout;

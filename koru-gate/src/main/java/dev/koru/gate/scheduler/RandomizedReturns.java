@@ -9,7 +9,6 @@ import dev.koru.gate.proto.ProbeRecord;
 import dev.koru.gate.state.Finding;
 import dev.koru.gate.state.RolloutContext;
 import dev.koru.gate.step.Decision;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -194,9 +193,8 @@ final class RandomizedReturns {
 
     /** An interrupted return pays no more than it would have at any later time, so its cause may depend on the coin. */
     private void scorePeriod(CohortPeriod period, boolean stopped) {
-        double[] logPayoffs = Arrays.stream(period.bet.computeLogPayoffs(period.onCandidate))
-                .map(logPayoff -> stopped ? logPayoff : Math.min(0, logPayoff))
-                .toArray();
+        double logPayoff = period.bet.computeLogPayoff(period.onCandidate);
+        double[] logPayoffs = {stopped ? logPayoff : Math.min(0, logPayoff)};
         state.setHarmTests(0, EProcess.addPayoffs(state.getHarmTests(0), logPayoffs))
                 .setFinishedPeriodCount(state.getFinishedPeriodCount() + 1);
         if (!period.onCandidate) {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Suspects harm that grows with the time on the model, such as a leak, in a scope whose rises keep ending with the switches of
@@ -129,14 +130,35 @@ final class RecurrentAnomalies {
         return true;
     }
 
-    /** Starts a probe of {@code scope} for harm that needs {@code ageMillis} to build up, which {@code probe} could not see. */
+    /**
+     * Starts a probe of {@code scope} for harm that needs {@code ageMillis} to build up, which {@code probe} could not see. Many
+     * sites share one probe of the fleet, because each would need many rounds of that length.
+     */
     static void requestRetest(RolloutContext context, int scope, long ageMillis, ProbeRecordOrBuilder probe) {
+        Layout layout = context.layout;
+        setRiseAge(context, scope, ageMillis);
+        int[] sites = IntStream.range(layout.getCohortCount(), layout.getFirstPooledScope())
+                .filter(site -> context.offsets.getOffset(site).getRiseAgeMillis() > 0)
+                .toArray();
+        boolean widens = !layout.isPooled(scope)
+                && !layout.isAvailability(probe.getMetric())
+                && ScopeAttribution.concernsFleet(layout, sites.length);
+        if (widens) {
+            Arrays.stream(sites).forEach(site -> setRiseAge(context, site, 0));
+            setRiseAge(context, scope, 0);
+            setRiseAge(context, layout.getFleetScope(), ageMillis);
+        }
+        context.findings.addFinding(Finding.ofAnomaly(
+                widens ? layout.getFleetScope() : scope, probe.getMetric(), probe.getSuspectedRatio(), 1));
+    }
+
+    /** Makes the next probe of {@code scope} await {@code ageMillis} on the candidate, or not if that is 0. */
+    static void setRiseAge(RolloutContext context, int scope, long ageMillis) {
         context.offsets.setOffset(
                 scope,
                 context.offsets.getOffset(scope).toBuilder()
                         .setRiseAgeMillis(ageMillis)
                         .build());
-        context.findings.addFinding(Finding.ofAnomaly(scope, probe.getMetric(), probe.getSuspectedRatio(), 1));
     }
 
     private static Optional<EndedRise> findRecentRise(RolloutContext context, int scope, int metric) {

@@ -59,9 +59,12 @@ final class ScopeAttribution {
                                 && detector.getSignal(other) == detector.getSignal(cell)
                                 && isSite(detector.getScope(other)))
                         .count();
-        return siteCount >= Math.max(MIN_WIDE_SITE_COUNT, MIN_WIDE_SITE_SHARE * layout.getSiteCount())
-                ? anomaly.widenToFleet(layout.getFleetScope())
-                : anomaly;
+        return concernsFleet(layout, siteCount) ? anomaly.widenToFleet(layout.getFleetScope()) : anomaly;
+    }
+
+    /** Returns whether {@code siteCount} sites with the same anomaly should share one probe of the fleet. */
+    static boolean concernsFleet(Layout layout, long siteCount) {
+        return siteCount >= Math.max(MIN_WIDE_SITE_COUNT, MIN_WIDE_SITE_SHARE * layout.getSiteCount());
     }
 
     /** Returns whether the probe of another scope or signal explains the events of {@code anomaly} about as well. */

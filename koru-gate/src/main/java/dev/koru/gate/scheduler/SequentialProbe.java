@@ -3,6 +3,7 @@ package dev.koru.gate.scheduler;
 import dev.koru.gate.detector.canary.ArmCounts;
 import dev.koru.gate.detector.canary.RiseAttribution;
 import dev.koru.gate.detector.incident.PosteriorDetector;
+import dev.koru.gate.experiment.Draw;
 import dev.koru.gate.experiment.EProcess;
 import dev.koru.gate.proto.ProbeRecord;
 import dev.koru.gate.proto.SequentialRecord;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Locale;
+import java.util.random.RandomGenerator;
 
 /**
  * Withdraws a scope from the candidate, and clears it if the rise continues on the old model. Otherwise {@link RandomizedReturns}
@@ -30,9 +32,10 @@ final class SequentialProbe extends Probe implements IncidentProbe {
     private static final double MAX_START_MARGIN = 3;
 
     // The probe clears once the log odds are this far below their threshold, or the returns have this log likelihood
-    // ratio against a small rise.
+    // ratio against a small rise, or lean that way and have lost the exact test its wealth.
     private static final double RELEASE_MARGIN = 2.5;
     private static final double REFUTING_LOG_RATIO = 3.5;
+    private static final double REFUTING_LOG_E_VALUE = -3;
     private static final double SMALL_RATIO = 2;
     private static final double QUIET_LOG_RATIO = 1;
 
@@ -57,7 +60,7 @@ final class SequentialProbe extends Probe implements IncidentProbe {
     private static final double LARGE_LEVEL = 2.5;
 
     /** The returns begin after this long, also if the old model's events have decided nothing. */
-    private static final long MAX_WAIT_MILLIS = Duration.ofMinutes(20).toMillis();
+    private static final long MAX_WAIT_MILLIS = Duration.ofMinutes(10).toMillis();
 
     // An undecided probe leaves its cohorts on the old model with the first log e-value after half a day, and with the
     // second after a day.
@@ -71,6 +74,14 @@ final class SequentialProbe extends Probe implements IncidentProbe {
     private static final long EXHAUSTED_TIMEOUT_MILLIS = Duration.ofHours(6).toMillis();
 
     private static final long TIMEOUT_CHECK_INTERVAL_MILLIS = 10_000;
+
+    // After the first time, a wide scope returns to the candidate except for a holdout, which pages after the second.
+    private static final long MIN_WIDE_WAIT_MILLIS = Duration.ofMinutes(6).toMillis();
+    private static final long HOLDOUT_PAGE_MILLIS = Duration.ofMinutes(30).toMillis();
+    private static final int MAX_HOLDOUT_COHORT_COUNT = 50;
+
+    /** After the end of the rise in the holdout, the detector has this long to find it on the candidate. */
+    private static final long HOLDOUT_DETECTION_MILLIS = Duration.ofMinutes(15).toMillis();
 
     private final PosteriorDetector detector;
     private final ProbeBudget budget;
@@ -89,6 +100,7 @@ final class SequentialProbe extends Probe implements IncidentProbe {
     /** By index in {@link #metrics}, the entries of the event log that have been read. */
     private final long[] readCounts;
 
+    private boolean holdoutReported;
     private long tickMillis;
     private long freshMillis;
     private long nextTimeoutCheckMillis;
@@ -182,7 +194,6 @@ final class SequentialProbe extends Probe implements IncidentProbe {
         adoptOdds();
         if (context.layout.isPooled(state.getScope())
                 && context.stage.getSchedule().isLast()
-                && state.getStartAgeMillis() >= RecurrentAnomalies.MIN_AGE_MILLIS
                 && state.getSuspectedRatio() < RiseAttribution.OVERWHELMING_RATIO
                 && record.getBuildUpMillis() == 0
                 && !testsFlood()
@@ -311,6 +322,9 @@ final class SequentialProbe extends Probe implements IncidentProbe {
 
     @Override
     public void saveOutcome(boolean cleared) {
+        if (record.getHoldout()) {
+            return;
+        }
         int scope = state.getScope();
         boolean continued = oldModel.continues(0);
         // The level still has the time before a leak of both models, so the test alone shows that.
@@ -320,10 +334,10 @@ final class SequentialProbe extends Probe implements IncidentProbe {
         if (accepted) {
             double minLevel = continued && record.getBuildUpMillis() > 0 ? OldModelCounts.CONTINUED_RATIO : 1;
             AcceptedRises.acceptRise(
-                    this, index -> Math.max(minLevel, oldModel.getMetricLevel(index)), oldModel.isFlooded());
+                    this, index -> Math.max(minLevel, oldModel.getMetricLevel(index)), oldModel.isFlooded(), 0);
         }
         if (record.getBuildUpMillis() > 0) {
-            clearRiseAge();
+            RecurrentAnomalies.setRiseAge(context, state.getScope(), 0);
             RecurrentAnomalies.forgetRises(context, scope, state.getMetric());
         } else if (cleared && !accepted && agedCohorts.haveRisen()) {
             RecurrentAnomalies.requestRetest(context, scope, state.getStartAgeMillis(), state);
@@ -360,6 +374,9 @@ final class SequentialProbe extends Probe implements IncidentProbe {
 
     @Override
     String describeProgress() {
+        if (record.getHoldout()) {
+            return "The rise has continued on the old model. These cohorts stay there to show whether it ends later.";
+        }
         if (!record.getProving()) {
             return String.format(
                     Locale.ROOT,
@@ -449,6 +466,9 @@ final class SequentialProbe extends Probe implements IncidentProbe {
         if (awaitsExcludedCohorts()) {
             return Outcome.OPEN;
         }
+        if (record.getHoldout()) {
+            return advanceHoldout(decision);
+        }
         if (precedesBuildUp() && detector.getLogOdds(cell) >= PosteriorDetector.CLEAR_LOG_ODDS) {
             cancelBuildUp();
         }
@@ -459,11 +479,12 @@ final class SequentialProbe extends Probe implements IncidentProbe {
             canClear = false;
         } else if (oldModel.continues(Math.max(0, logEValue)) && !exceedsOldModel()) {
             boolean large = oldModel.isFlooded() || oldModel.getUpperLevel() > LARGE_LEVEL;
-            if (!large
-                    || record.getBuildUpMillis() > 0
-                    || getElapsedMillis()
-                            >= AcceptedRises.computeWaitMillis(context, state.getScope(), state.getStartMillis())) {
+            if (!large || record.getBuildUpMillis() > 0 || getElapsedMillis() >= computeWaitMillis()) {
                 return canClear ? Outcome.CLEAR : Outcome.OPEN;
+            }
+            if (canClear && allowsHoldout()) {
+                stopProof();
+                return Outcome.CLEAR_EXCEPT_HOLDOUT;
             }
             oldModel.limitScore();
             record.setCarryOverMillis(getElapsedMillis());
@@ -491,6 +512,57 @@ final class SequentialProbe extends Probe implements IncidentProbe {
         return hasTimedOut() ? Outcome.UNDECIDED : Outcome.OPEN;
     }
 
+    /** A flood or a gross rise is too costly to return the scope to, and so is one that a holdout has seen end. */
+    private boolean allowsHoldout() {
+        return AcceptedRises.isWide(context.layout, state.getScope())
+                && getElapsedMillis()
+                        >= Math.max(
+                                MIN_WIDE_WAIT_MILLIS, AcceptedRises.computeAttributionMillis(context, state.getScope()))
+                && !record.getHoldoutEnded()
+                && !oldModel.isFlooded()
+                && oldModel.getLevel() < MIN_HOLDING_RATIO;
+    }
+
+    /** Accepts the rise, and returns the cohorts that leave the probe. The others show whether the rise ends on the old model. */
+    int[] startHoldout(RandomGenerator random) {
+        AcceptedRises.acceptRise(this, oldModel::getMetricLevel, false, computeWaitMillis() - getElapsedMillis());
+        resetOdds();
+        record.setHoldout(true);
+        BitSet holdout = new BitSet();
+        Draw.shuffleValues(streamSample().toArray(), random).stream()
+                .limit(Math.min(MAX_HOLDOUT_COHORT_COUNT, (state.getCohortsCount() + 2) / 3))
+                .forEach(holdout::set);
+        return removeCohorts(cohort -> !holdout.get(cohort));
+    }
+
+    /** Continues with a proof, because the detector has found a rise on the candidate that the holdout lacks. */
+    void endHoldout() {
+        boolean ended = !context.offsets.isActive(state.getScope());
+        record.setHoldout(false)
+                .setHoldoutEnded(ended)
+                .setCarryOverMillis(ended ? getElapsedMillis() : 0)
+                .setContinuationScore(ended ? OldModelCounts.MIN_SCORE : 0);
+        oldModel.resetLevel();
+    }
+
+    private Outcome advanceHoldout(Decision decision) {
+        if (!context.offsets.isActive(state.getScope())) {
+            long endMillis = context.offsets.getOffset(state.getScope()).getExpiryMillis();
+            return tickMillis - endMillis >= HOLDOUT_DETECTION_MILLIS ? Outcome.CLEAR : Outcome.OPEN;
+        }
+        if (getElapsedMillis() >= HOLDOUT_PAGE_MILLIS && !holdoutReported) {
+            holdoutReported = true;
+            AcceptedRises.reportLargeRise(this, decision);
+        }
+        // The clear count now includes this probe.
+        int count = context.offsets.getOffset(state.getScope()).getClearCount() - 1;
+        return getElapsedMillis() >= AcceptedRises.computeWideWaitMillis(count) ? Outcome.CLEAR : Outcome.OPEN;
+    }
+
+    private long computeWaitMillis() {
+        return AcceptedRises.computeWaitMillis(context, state.getScope(), state.getStartMillis());
+    }
+
     /** Returns whether the rise on the old model is far too small for the anomaly, as it is if a shock coincides with harm. */
     private boolean exceedsOldModel() {
         return !oldModel.isFlooded()
@@ -512,7 +584,7 @@ final class SequentialProbe extends Probe implements IncidentProbe {
 
     /** Continues with short returns. If those refute the harm, the next probe awaits the age that the returns had reached. */
     private void cancelBuildUp() {
-        clearRiseAge();
+        RecurrentAnomalies.setRiseAge(context, state.getScope(), 0);
         stopProof();
         state.setStartAgeMillis(getElapsedMillis());
         record.clearBuildUpMillis()
@@ -520,14 +592,6 @@ final class SequentialProbe extends Probe implements IncidentProbe {
                         getElapsedMillis() >= RecurrentAnomalies.MIN_AGE_MILLIS ? AgedCohorts.MIN_RISE_COUNT : 0);
         detector.limitOdds(cell, getMaxStartLogOdds());
         saveState();
-    }
-
-    private void clearRiseAge() {
-        context.offsets.setOffset(
-                state.getScope(),
-                context.offsets.getOffset(state.getScope()).toBuilder()
-                        .clearRiseAgeMillis()
-                        .build());
     }
 
     private void stopProof() {
@@ -548,6 +612,13 @@ final class SequentialProbe extends Probe implements IncidentProbe {
         if (logRatio < -REFUTING_LOG_RATIO - oldModel.getSizeScore() / 2) {
             return true;
         }
+        if (isDominantSite()) {
+            // The odds test only large rises, and no wider scope would find a smaller one.
+            return false;
+        }
+        if (logRatio < 0 && getLogEValue() < REFUTING_LOG_E_VALUE) {
+            return true;
+        }
         // Other probes and filters also lower the odds, so a clear needs quiet returns or a probe that explains the
         // anomaly.
         double rivalLogOdds = attribution.computeRivalLogOdds(this);
@@ -561,7 +632,9 @@ final class SequentialProbe extends Probe implements IncidentProbe {
     /** Weighs the smallest rise that the anomaly allows against none, in the finished returns. This is no exact test. */
     double computeReturnLogRatio() {
         return new ArmCounts(state.getCandidateObservedCount(), state.getCandidateExpectedCount())
-                .computeEvidence(Math.max(SMALL_RATIO, Math.sqrt(state.getSuspectedRatio())), 1);
+                .computeEvidence(
+                        isDominantSite() ? SMALL_RATIO : Math.max(SMALL_RATIO, Math.sqrt(state.getSuspectedRatio())),
+                        1);
     }
 
     private boolean hasTimedOut() {

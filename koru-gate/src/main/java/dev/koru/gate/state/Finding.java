@@ -99,10 +99,6 @@ public record Finding(
         return note.equals(MANY_SITES_NOTE);
     }
 
-    public Finding withScope(int newScope) {
-        return new Finding(rule, newScope, metric, observedCount, expectedCount, experiment, note);
-    }
-
     /** Returns whether the {@code PosteriorDetector} found it. It repeats an anomaly for as long as the odds remain high. */
     public boolean hasOdds() {
         return note.equals(ODDS_NOTE) || note.equals(ALL_METRICS_NOTE);

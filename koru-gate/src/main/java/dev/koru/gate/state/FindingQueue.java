@@ -24,10 +24,16 @@ public final class FindingQueue {
         this.observations = observations;
     }
 
+    /** Replaces an earlier finding of the same rule, scope and metric, unless only that one shows a flood. */
     public void addFinding(Finding finding) {
-        entries.put(
+        entries.merge(
                 new Key(finding.rule(), finding.scope(), finding.metric()),
-                new Entry(finding, observations.getTimeMillis()));
+                new Entry(finding, observations.getTimeMillis()),
+                (earlier, later) -> earlier.finding().isFlood()
+                                && !finding.isFlood()
+                                && later.timeMillis() - earlier.timeMillis() < LIFETIME_MILLIS
+                        ? earlier
+                        : later);
     }
 
     /** Removes all alarms that pass {@code isDue}, and returns those that have not expired, oldest first. */

@@ -27,13 +27,11 @@ class StoppedPeriodTest {
                 period.markFlooded(0);
             }
 
-            double[] candidate = period.computeLogPayoffs(true);
-            double[] old = period.computeLogPayoffs(false);
+            double candidate = period.computeLogPayoff(true);
+            double old = period.computeLogPayoff(false);
 
-            for (int bet = 0; bet < candidate.length; bet++) {
-                assertThat(probability * Math.exp(candidate[bet]) + (1 - probability) * Math.exp(old[bet]))
-                        .isCloseTo(1, within(1e-9));
-            }
+            assertThat(probability * Math.exp(candidate) + (1 - probability) * Math.exp(old))
+                    .isCloseTo(1, within(1e-9));
         }
     }
 
@@ -49,8 +47,8 @@ class StoppedPeriodTest {
 
         assertThat(period.hasStopped(21)).isTrue();
         assertThat(period.getEventCount()).isEqualTo(2);
-        double ratio = 0.08 + 0.92 * 25 * Math.exp(-4 * RATE * 20);
-        assertThat(period.computeLogPayoffs(true)[1]).isCloseTo(Math.log(ratio / (0.8 + 0.2 * ratio)), within(1e-9));
+        double ratio = 0.04 + 0.96 * 25 * Math.exp(-4 * RATE * 20);
+        assertThat(period.computeLogPayoff(true)).isCloseTo(Math.log(ratio / (0.8 + 0.2 * ratio)), within(1e-9));
     }
 
     @Test
@@ -66,6 +64,6 @@ class StoppedPeriodTest {
         }
 
         assertThat(period.hasStopped(10_200)).isTrue();
-        assertThat(period.computeLogPayoffs(true)[0]).isPositive();
+        assertThat(period.computeLogPayoff(true)).isPositive();
     }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.koru.count.FleetCounts;
-import dev.koru.gate.explanation.EvidenceBuilder;
 import dev.koru.gate.proto.GateSpec;
 import dev.koru.gate.state.Conditions;
 import dev.koru.protocol.BuiltInMetrics;
@@ -107,8 +106,9 @@ class ExperimentSchedulerTest {
             assertThat(fleet.gate.explain().probes().get(0).evidence().getHarmProgress())
                     .isEqualTo(progress);
             assertThat(fleet.gate.explain().probes().get(0).evidence().getNotesList())
-                    .doesNotContain(EvidenceBuilder.WARM_UP_HINT)
-                    .hasSize(1);
+                    .singleElement()
+                    .asString()
+                    .matches("(On the old model, the cohorts|\\d+ random returns) .*");
             fleet.runFor(Duration.ofSeconds(100));
         }
         assertThat(fleet.awaitRollback(Duration.ZERO).getCohortIdsList()).isEqualTo(SITE_COHORT_IDS);
@@ -207,15 +207,20 @@ class ExperimentSchedulerTest {
     }
 
     @Test
-    void clearsALastingRiseOnBothModelsWithoutAReturn() {
+    void clearsALastingRiseOnBothModelsExceptForAHoldout() {
         SimulatedFleet large = startLargeWatch();
         large.steps.clear();
         large.setBehavior(robot -> robot.takeoverFactor = 3);
 
-        large.awaitNotice(Kind.KIND_PROBE_CLEARED, Duration.ofMinutes(125));
+        large.awaitNotice(Kind.KIND_PROBE_CLEARED, Duration.ofMinutes(10));
+        assertThat(large.runUntil(() -> large.listCandidateCohortIds().size() != 100, Duration.ofHours(2)))
+                .isTrue();
 
         large.assertNoRollback();
         assertThat(large.listCandidateCohortIds()).hasSize(150);
+        assertThat(large.listNotices(Kind.KIND_PROBE_CLEARED))
+                .map(GateStep.Notice::getCohortIdsCount)
+                .containsExactly(100, 50);
         assertThat(large.steps).flatMap(GateStep::getCandidateArmCohortIdsList).isEmpty();
         assertThat(large.listNotices(Kind.KIND_ALARM)).anyMatch(GateStep.Notice::getPage);
     }
@@ -226,6 +231,7 @@ class ExperimentSchedulerTest {
         large.setBehavior(
                 robot -> robot.takeoverFactor = robot.onCandidate || robot.secondsSinceAssignment < 600 ? 3 : 1);
         assertThat(large.awaitRollback(Duration.ofHours(2)).getCohortIdsList()).isEmpty();
+        assertThat(large.listNotices(Kind.KIND_PROBE_CLEARED)).isNotEmpty();
     }
 
     @ParameterizedTest
@@ -235,11 +241,15 @@ class ExperimentSchedulerTest {
         fleet.setBehavior(robot ->
                 robot.takeoverFactor = robot.onCandidate || robot.secondsSinceAssignment < 3600 * hours ? 4 : 1);
 
-        assertThat(fleet.awaitRollback(Duration.ofHours(4L * hours)).getCohortIdsList())
+        long endMillis = fleet.nowMillis + Duration.ofHours(4L * hours).toMillis();
+
+        fleet.awaitNotice(Kind.KIND_ALARM, Duration.ofHours(2));
+        fleet.assertNoRollback();
+
+        assertThat(fleet.listNotices(Kind.KIND_ALARM)).anyMatch(GateStep.Notice::getPage);
+        assertThat(fleet.awaitRollback(Duration.ofMillis(endMillis - fleet.nowMillis))
+                        .getCohortIdsList())
                 .isEmpty();
-        // The first is rolled back before the page is due.
-        assertThat(fleet.listNotices(Kind.KIND_ALARM).stream().anyMatch(GateStep.Notice::getPage))
-                .isEqualTo(hours > 2);
     }
 
     @Test

@@ -49,7 +49,6 @@ class PreemptedProbeTest {
 
     @Test
     void floodEndsTheProbeOfALargeRiseInAnotherMetric() {
-
         Consumer<RobotSecond> safetyStops = robot -> robot.hourlySafetyStopCount = robot.cohort.id() == 0 ? 20 : 0;
         fleet.setBehavior(safetyStops);
         awaitProbe("safety_stop");
@@ -62,7 +61,7 @@ class PreemptedProbeTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void localFloodTakesItsCohortFromAPooledProbeOfItsMetric(long seed) {
+    void localFloodTakesAnUntouchedCohortFromAPooledProbeOfItsMetric(long seed) {
         SimulatedFleet small = new SimulatedFleet(3, seed);
         small.hourlyTakeoverCount = 2;
         small.importHistory(age -> 1);
@@ -71,11 +70,11 @@ class PreemptedProbeTest {
         // A probe spares cohorts only if they have run the candidate for 15 minutes.
         small.runFor(Duration.ofMinutes(10));
         small.setBehavior(robot -> robot.takeoverFactor = 14);
-        assertThat(small.runUntil(
-                        () -> small.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED).stream()
-                                .anyMatch(notice -> notice.getCohortIdsCount() == 3 * COHORTS_PER_SITE),
-                        Duration.ofMinutes(10)))
-                .isTrue();
+        small.awaitNotice(GateStep.Notice.Kind.KIND_PROBE_STARTED, Duration.ofMinutes(10));
+        assertThat(small.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED)
+                        .get(0)
+                        .getCohortIdsCount())
+                .isEqualTo(3 * COHORTS_PER_SITE);
         small.setBehavior(robot -> {});
         small.runFor(Duration.ofSeconds(10));
         List<Integer> untouchedIds = small.listCandidateCohortIds();

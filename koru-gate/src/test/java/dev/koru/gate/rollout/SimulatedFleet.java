@@ -246,7 +246,7 @@ final class SimulatedFleet {
 
     /** Runs until a probe, which has taken {@code cohortIds} off the candidate, returns one of them. */
     void awaitReturn(List<Integer> cohortIds) {
-        awaitReturn(cohortIds, Duration.ofMinutes(10), Duration.ofHours(1));
+        awaitReturn(cohortIds, Duration.ofMinutes(10), Duration.ofMinutes(10));
     }
 
     void awaitReturn(List<Integer> cohortIds, Duration withdrawalTimeout, Duration returnTimeout) {

@@ -11,6 +11,7 @@ import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
 import dev.koru.protocol.wire.GateStep.Notice.Kind;
+import dev.koru.protocol.wire.Scope;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -96,6 +97,28 @@ class WatchEscapesTest {
         assertThat(listProbeStarts("pick_failure")).isEmpty();
     }
 
+    @Test
+    void probeOfTheOnlySiteDoesNotClearADoubledRate() {
+        List<GateStep.Notice> siteNotices = LongStream.range(0, 20)
+                .mapToObj(seed -> {
+                    SimulatedFleet site = new SimulatedFleet(1, seed);
+                    site.hourlyTakeoverCount = 1;
+                    site.importHistory(age -> 1);
+                    site.startWatch(createSpec());
+                    site.setBehavior(multiplyTakeovers(2));
+                    site.runUntil(site.gate::hasEnded, Duration.ofHours(8));
+                    return site.steps;
+                })
+                .flatMap(steps -> steps.stream().flatMap(step -> step.getNoticesList().stream()))
+                .filter(notice -> notice.getEvidence().getScope().getKind() == Scope.Kind.KIND_SITE)
+                .toList();
+
+        assertThat(siteNotices)
+                .map(GateStep.Notice::getKind)
+                .contains(Kind.KIND_PROBE_STARTED)
+                .doesNotContain(Kind.KIND_PROBE_CLEARED);
+    }
+
     /** No hypothesis of the posterior odds is below x3, against which x2 looks like no harm. */
     @Test
     void rollsBackADoubledRateAtTheOnlySite() {
@@ -121,7 +144,7 @@ class WatchEscapesTest {
 
         fleet.assertNoRollback();
         assertThat(listProbeStarts("takeover"))
-                .filteredOn(notice -> notice.getCohortIdsCount() > 2 * SimulatedFleet.COHORTS_PER_SITE)
+                .filteredOn(notice -> notice.getCohortIdsCount() > SimulatedFleet.COHORTS_PER_SITE)
                 .hasSize(1);
     }
 
@@ -232,9 +255,9 @@ class WatchEscapesTest {
             unprobed.runFor(Duration.ofSeconds(30));
 
             assertThat(unprobed.listNotices(Kind.KIND_ALARM))
-                    .filteredOn(GateStep.Notice::getPage)
-                    .flatMap(GateStep.Notice::getCohortIdsList)
-                    .map(cohortId -> cohortId / SimulatedFleet.COHORTS_PER_SITE)
+                    .filteredOn(notice ->
+                            notice.getPage() && notice.getEvidence().getScope().getKind() == Scope.Kind.KIND_SITE)
+                    .map(notice -> notice.getEvidence().getScope().getId())
                     .containsOnly(siteId);
         }
     }
