@@ -213,6 +213,15 @@ public final class Controller {
         RankingRecorder.start(requests, partitions);
         UploadWriter uploadWriter = new UploadWriter(context, modelStore, modelReplicator, uploadTracker);
         UploadService uploads = new UploadService(context, requests, uploadWriter, uploadTracker, modelCopies, tracker);
+        RolloutService rollouts = new RolloutService(
+                                requests,
+                                gateRunner,
+                                partitions,
+                                tracker,
+                                observer,
+                                options.maxHeapBytes(),
+                                new TransferEstimator(modelStore));
+        rollouts.start();
         return new Controller(
                 replica,
                 modelFiles,
@@ -222,14 +231,7 @@ public final class Controller {
                         new ModelService(requests, uploads, tracker),
                         uploads,
                         new DownloadService(requests, partitions),
-                        new RolloutService(
-                                requests,
-                                gateRunner,
-                                partitions,
-                                tracker,
-                                observer,
-                                options.maxHeapBytes(),
-                                new TransferEstimator(modelStore)),
+                        rollouts,
                         new ReportService(requests, partitions, observer, options.maxHeapBytes()),
                         new MetricService(requests, partitions),
                         new RobotService(requests, partitions, tracker),

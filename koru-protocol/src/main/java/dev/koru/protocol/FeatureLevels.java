@@ -85,6 +85,11 @@ public final class FeatureLevels {
         return getCommittedLevel(settings) >= SEVENTH;
     }
 
+    /** Returns whether the controllers can save a rollout that starts later. */
+    public static boolean supportsRolloutQueue(ClusterSettings settings) {
+        return getCommittedLevel(settings) >= SEVENTH;
+    }
+
     /** Returns whether single robots can be pinned to a model. */
     public static boolean supportsPins(ClusterSettings settings) {
         return getCommittedLevel(settings) >= SEVENTH;

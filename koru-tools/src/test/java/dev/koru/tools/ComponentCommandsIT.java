@@ -12,7 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -26,18 +26,24 @@ class ComponentCommandsIT {
         registerModel("g1", "--component grasping --known-good");
         registerModel("g2", "--component grasping");
         registerModel("g3", "--component grasping");
+        registerModel("g4", "--component grasping");
         registerModel("m2", "--component main");
         cluster.runCommand("rollout start ./g2.yaml", 0);
         cluster.runCommand("rollout start ./m2.yaml", 0);
 
         assertThat(cluster.runCommand("rollout start ./g3.yaml --queue --timeout-seconds 1", ExitCodes.WAIT_TIMEOUT)
                         .errors())
-                .contains("queued: the targets overlap with active rollout 'g2'");
-        CompletableFuture<CommandResult> queued =
-                CompletableFuture.supplyAsync(() -> cluster.runCommand("rollout start ./g3.yaml --queue", 0));
+                .contains("queued, waiting for rollout g2");
+        assertThat(cluster.runCommand("rollout start ./g3.yaml --queue", 0).output())
+                .contains("Rollout g3 is queued, waiting for rollout g2.");
+        cluster.runCommand("rollout start ./g4.yaml --queue", 0);
+        cluster.runCommand("rollout dequeue g4", 0);
+        assertThat(cluster.runCommand("rollout queue", 0).output()).containsPattern("g3 +g3 +grasping").doesNotContain("g4");
         cluster.runCommand("rollout rollback g2", 0);
 
-        assertThat(queued.get().output()).contains("of component grasping");
+        Polling.pollUntil(
+                () -> cluster.runCommand("rollout queue", 0).output(), queue -> !queue.contains("g3"), Duration.ofMillis(200), Duration.ofMinutes(1));
+        assertThat(cluster.runCommand("rollout status g3", 0).output()).contains("of component grasping");
         assertThat(cluster.runCommand("model components", 0).output())
                 .containsPattern("main +base: 10 +m2")
                 .containsPattern("grasping +g1: 10 +g3");

@@ -15,6 +15,7 @@ import dev.koru.agent.model.ModelFingerprints;
 import dev.koru.runtime.BlockingCall;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -51,7 +52,7 @@ record ControlProcessFactory(
             return new HookControlProcess(eventLoop, hookRunner, checker, fingerprints, config.resolveLoadTimeout());
         }
         AttachmentMarker marker = new AttachmentMarker(directory.getAttachmentMarker(component), markerWorker);
-        return new SocketControlProcess(
+        SocketControlProcess process = new SocketControlProcess(
                 eventLoop,
                 new SocketControlProcess.Options(
                         directory.getModelDirectory(),
@@ -62,6 +63,10 @@ record ControlProcessFactory(
                         marker::setAttached),
                 hookRunner,
                 new FingerprintChecker(fingerprints, checker));
+        if (config.hangTimeoutSeconds() != null) {
+            process.setHangTimeout(Duration.ofSeconds(config.hangTimeoutSeconds()));
+        }
+        return process;
     }
 
     /** Each checker has its own thread, so that the read of one component's model does not delay another's revert. */

@@ -32,6 +32,7 @@ public record DaemonConfig(
         @Nullable Integer spoolCapacityMib,
         @Nullable Integer revertTimeoutSeconds,
         @Nullable Integer loadTimeoutSeconds,
+        @Nullable Integer hangTimeoutSeconds,
         @Nullable Boolean keepPreviousModelLoaded,
         @Nullable Boolean discoverNodes,
 
@@ -68,6 +69,7 @@ public record DaemonConfig(
                 (Runtime.getRuntime().maxMemory() / 3) >> 20);
         Validation.requireRange("revert_timeout_seconds", revertTimeoutSeconds, 1, 3600);
         Validation.requireRange("load_timeout_seconds", loadTimeoutSeconds, 1, 86_400);
+        Validation.requireRange("hang_timeout_seconds", hangTimeoutSeconds, 10, 3600);
         checkHooks(hooks, installedModel);
         if (components != null) {
             Validation.requireRange("the number of components", components.size(), 0, Components.MAX_COUNT - 1);
@@ -94,7 +96,7 @@ public record DaemonConfig(
     /** Creates a configuration whose other fields have their defaults. */
     public static DaemonConfig createDefault(
             List<String> gateways, List<URI> apiEndpoints, @Nullable String installedModel) {
-        return new DaemonConfig(gateways, apiEndpoints, installedModel, null, null, null, null, null, null, null, null);
+        return new DaemonConfig(gateways, apiEndpoints, installedModel, null, null, null, null, null, null, null, null, null);
     }
 
     /** Parses {@code HOST:BASE_PORT}. {@code name} is the required certificate name, or empty for any. */

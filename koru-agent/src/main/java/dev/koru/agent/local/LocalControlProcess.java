@@ -20,7 +20,7 @@ public abstract sealed class LocalControlProcess implements ControlProcess
     /** The agent's clock can lag by this much. */
     static final long CLOCK_RESOLUTION_MILLIS = 10;
 
-    private static final long REPORT_TIMEOUT_MILLIS = 10_000;
+    static final long REPORT_TIMEOUT_MILLIS = 10_000;
 
     final EventLoop eventLoop;
     private long reportDeadlineMillis;

@@ -183,6 +183,7 @@ public final class RequestDispatcher {
             agent.submitBacklog(List.of(healthReport));
             confirmation.run();
         } else {
+            client.recordReport(healthReport);
             controls.getProcesses().forEach(control -> control.onReport(healthReport));
             long endMillis = reportClock.findEndMillis(client, report, burstLineCount);
             long startMillis = Math.max(

@@ -1,5 +1,6 @@
 package dev.koru.agent.local;
 
+import dev.koru.protocol.report.HealthReport;
 import dev.koru.api.json.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -40,8 +41,20 @@ class SocketClient {
     /** Confined to the agent's event loop. */
     private long lastRequestMillis;
 
+    /** The interval of the client's last report if the robot worked in it, and otherwise 0. Confined to the agent's event loop. */
+    private int workingIntervalMillis;
+
     SocketClient(SocketChannel channel) {
         this.channel = channel;
+    }
+
+    void recordReport(HealthReport report) {
+        workingIntervalMillis = report.working() ? report.intervalMillis() : 0;
+    }
+
+    /** Returns by how much the next report of a working client is overdue. It is 0 for one that is idle or never reports. */
+    long getOverdueMillis(long nowMillis) {
+        return workingIntervalMillis == 0 ? 0 : Math.max(0, nowMillis - lastRequestMillis - workingIntervalMillis);
     }
 
     long getLastRequestMillis() {

@@ -30,6 +30,9 @@ public final class SocketControlProcess extends LocalControlProcess {
     /** A client that has been silent for this long gives way to a new one. A forked worker may be holding its socket. */
     private static final long TAKEOVER_SILENCE_MILLIS = 5000;
 
+    /** After a pause of the agent, the unread requests of every client arrive within this time. */
+    private static final long HANG_CONFIRMATION_MILLIS = 2000;
+
     /** Lets the last assignment reach the socket. */
     private static final Duration REPLACED_CLIENT_CLOSE_DELAY = Duration.ofSeconds(1);
 
@@ -67,6 +70,11 @@ public final class SocketControlProcess extends LocalControlProcess {
     /** The last request of a client that had already stopped reporting when it was assigned its preload. */
     private OptionalLong stalledRequestMillis = OptionalLong.empty();
 
+    private long hangTimeoutMillis = Long.MAX_VALUE;
+
+    /** When a report of another client first showed that the hang timeout had passed. */
+    private OptionalLong hangMillis = OptionalLong.empty();
+
     private long revertSequence;
     private boolean revertConfirmed;
     private boolean awaitingPreviousProcess;
@@ -84,6 +92,11 @@ public final class SocketControlProcess extends LocalControlProcess {
         // That process repeats a number of the previous agent, which must confirm nothing. The clock outlives an agent.
         revertSequence = awaitingPreviousProcess ? 1 + Math.floorMod(eventLoop.getTimeMillis(), 1 << 30) : 0;
         this.checker = checker;
+    }
+
+    /** Makes it a failure of the running model if the process stops reporting for {@code timeout} while others go on. */
+    public void setHangTimeout(Duration timeout) {
+        hangTimeoutMillis = timeout.toMillis();
     }
 
     @Override
@@ -189,6 +202,7 @@ public final class SocketControlProcess extends LocalControlProcess {
     @Override
     void onReport(HealthReport report) {
         super.onReport(report);
+        checkForHang();
         if (attachment != null
                 && (!attachment.announcesLoads() || isSilent(attachment.getClient()))
                 && !report.working()) {
@@ -226,6 +240,26 @@ public final class SocketControlProcess extends LocalControlProcess {
         }
     }
 
+    /** The reports of other processes hide this one's silence from the gate. */
+    private void checkForHang() {
+        if (getOverdueMillis() < hangTimeoutMillis) {
+            hangMillis = OptionalLong.empty();
+        } else if (hangMillis.isEmpty()) {
+            hangMillis = OptionalLong.of(eventLoop.getTimeMillis());
+        } else if (eventLoop.getTimeMillis() - hangMillis.getAsLong() >= HANG_CONFIRMATION_MILLIS) {
+            LOG.warn("The control process{} has not reported within hang_timeout_seconds, on model {}", componentLabel, runningDigest);
+            hangMillis = OptionalLong.empty();
+            recordFailedModel(Objects.requireNonNull(runningDigest), Objects.requireNonNull(listener));
+        }
+    }
+
+    /** Returns 0 during a load or a switch, which may block the process and have their own timeouts. */
+    private long getOverdueMillis() {
+        return attachment == null || runningDigest == null || isLoading() || !assignment.allowsModel(runningDigest)
+                ? 0
+                : attachment.getClient().getOverdueMillis(eventLoop.getTimeMillis());
+    }
+
     private boolean isSilent(SocketClient client) {
         return eventLoop.getTimeMillis() - client.getLastRequestMillis() >= TAKEOVER_SILENCE_MILLIS;
     }
@@ -251,6 +285,10 @@ public final class SocketControlProcess extends LocalControlProcess {
         }
         if (runningDigest == null && Objects.equals(failedDigest, assignment.fallbackDigest())) {
             return FAILED_FALLBACK;
+        }
+        if (getOverdueMillis() >= REPORT_TIMEOUT_MILLIS) {
+            return new Diagnosis(
+                    Condition.CONDITION_NOT_REPORTING, "the control process stopped reporting during work, while others go on; it may be hung");
         }
         if (runningDigest == null || isLoading()) {
             return new Diagnosis(Condition.CONDITION_LOADING, "the control process has not loaded the model yet");

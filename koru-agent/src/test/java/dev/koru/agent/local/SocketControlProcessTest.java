@@ -363,6 +363,48 @@ class SocketControlProcessTest implements ControlProcess.Listener {
         assertThat(assignment.fallbackDigest()).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void processThatStopsReportingDuringWorkIsHungAlthoughOthersReport(boolean hasTimeout) throws IOException {
+        if (hasTimeout) {
+            control.setHangTimeout(Duration.ofSeconds(30));
+        }
+        runModel(2, OLD);
+        client.recordReport(new HealthReport(1000, true, 0, 0, 0, 0, 0));
+
+        reportFromAnotherProcess(20);
+        assertCondition(Condition.CONDITION_NOT_REPORTING);
+        assertThat(events).isEmpty();
+
+        reportFromAnotherProcess(60);
+        assertThat(events).isEqualTo(hasTimeout ? List.of("failed " + OLD) : List.of());
+    }
+
+    @Test
+    void idleProcessAndPausedAgentAreNoHang() throws IOException {
+        control.setHangTimeout(Duration.ofSeconds(30));
+        runModel(2, OLD);
+        client.recordReport(new HealthReport(1000, false, 0, 0, 0, 0, 0));
+        reportFromAnotherProcess(60);
+
+        client.recordRequest(eventLoop.getTimeMillis());
+        client.recordReport(new HealthReport(1000, true, 0, 0, 0, 0, 0));
+        simulation.runFor(Duration.ofMinutes(1));
+        reportFromAnotherProcess(1);
+        client.recordRequest(eventLoop.getTimeMillis());
+        reportFromAnotherProcess(5);
+
+        assertThat(control.findProblem()).isEmpty();
+        assertThat(events).isEmpty();
+    }
+
+    private void reportFromAnotherProcess(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            simulation.runFor(Duration.ofSeconds(1));
+            control.onReport(new HealthReport(1000, true, 0, 0, 0, 0, 0));
+        }
+    }
+
     @Override
     public void onAssignmentConfirmed() {
         confirmationCount += control.isSwitchPending() ? 0 : 1;

@@ -19,6 +19,14 @@ public interface RolloutApi {
 
     CompletableFuture<RolloutStatus> startRollout(MutationContext context, RolloutSpec spec);
 
+    /** Saves a rollout that starts once no active or earlier queued one of its component has its targets. Returns the queue. */
+    CompletableFuture<List<QueuedRollout>> enqueueRollout(MutationContext context, RolloutSpec spec);
+
+    CompletableFuture<List<QueuedRollout>> dequeueRollout(MutationContext context, DequeueRequest request);
+
+    /** Lists the queued rollouts, oldest first. */
+    CompletableFuture<List<QueuedRollout>> listQueue();
+
     /** Lists all rollouts, oldest first. */
     default CompletableFuture<List<RolloutStatus>> listRollouts() {
         return listRollouts(PageQuery.ALL);

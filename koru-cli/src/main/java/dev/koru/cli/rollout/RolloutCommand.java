@@ -12,6 +12,8 @@ import picocli.CommandLine.Command;
             PlanCommand.class,
             StartCommand.class,
             ListCommand.class,
+            QueueCommands.ListQueue.class,
+            QueueCommands.Dequeue.class,
             StatusCommand.class,
             WatchCommand.class,
             ExplainCommand.class,

@@ -4,7 +4,8 @@ import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.ClusterEndpoints;
-import dev.koru.api.rollout.RolloutApi;
+import dev.koru.api.endpoint.RolloutEndpoints;
+import dev.koru.api.rollout.QueuedRollout;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.cli.common.ExitCodes;
@@ -21,7 +22,6 @@ import picocli.CommandLine.Option;
 /** Polls a rollout until it reaches a goal. It outlasts controller outages. */
 final class RolloutWatcher {
     private static final long POLL_INTERVAL_MILLIS = 500;
-    private static final long QUEUE_INTERVAL_MILLIS = 2000;
 
     @Option(
             names = "--timeout-seconds",
@@ -90,26 +90,31 @@ final class RolloutWatcher {
         return false;
     }
 
-    /** Repeats {@code start} while another rollout overlaps it. Returns empty if the timeout passes. */
-    Optional<RolloutStatus> awaitStart(Supplier<RolloutStatus> start, OutputOptions output)
-            throws InterruptedException {
-        boolean queued = false;
+    /** Returns the status of the queued rollout {@code name} once it has started, or empty if the timeout passes. */
+    Optional<RolloutStatus> awaitStart(KoruClient client, String name, OutputOptions output) throws InterruptedException {
+        KoruClient pollingClient = client.withRetryTimeout(Duration.ZERO);
         do {
-            try {
-                return Optional.of(start.get());
-            } catch (ApiException e) {
-                String message = String.valueOf(e.getMessage());
-                boolean overlaps = e.code() == ErrorCode.CONFLICT && message.startsWith(RolloutApi.OVERLAP_MESSAGE);
-                if (!overlaps && !(queued && e.code().isRetryable())) {
-                    throw e;
-                }
-                queued = true;
-                printIfChanged("queued: " + message.replaceFirst(";.*", ""), output);
+            Optional<RolloutStatus> status = tryFetch(() -> findStartedStatus(pollingClient, name, output), output).flatMap(found -> found);
+            if (status.isPresent()) {
+                return status;
             }
-            Thread.sleep(QUEUE_INTERVAL_MILLIS);
+            Thread.sleep(POLL_INTERVAL_MILLIS);
         } while (hasTimeLeft());
         printTimeout(output);
+        output.printProgress("The rollout stays queued. To remove it: koru rollout dequeue " + name);
         return Optional.empty();
+    }
+
+    private Optional<RolloutStatus> findStartedStatus(KoruClient client, String name, OutputOptions output) {
+        for (QueuedRollout entry : client.call(RolloutEndpoints.LIST_QUEUE).items()) {
+            if (entry.name().equals(name) && entry.failure() != null) {
+                throw ApiException.conflict("queued rollout '" + name + "' cannot start: " + entry.failure());
+            } else if (entry.name().equals(name)) {
+                printIfChanged("queued, " + QueueCommands.formatState(entry), output);
+                return Optional.empty();
+            }
+        }
+        return Optional.of(client.rollouts().getRolloutStatus(name));
     }
 
     /** Returns {@code previous} during an outage. */

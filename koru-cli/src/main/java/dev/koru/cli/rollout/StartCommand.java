@@ -4,7 +4,10 @@ import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.RolloutEndpoints;
+import dev.koru.api.endpoint.ItemList;
 import dev.koru.api.json.Yaml;
+import dev.koru.api.rollout.QueuedRollout;
+import dev.koru.api.rollout.RolloutApi;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.cli.common.ApiCommand;
@@ -26,7 +29,7 @@ final class StartCommand extends ApiCommand {
 
     @Option(
             names = "--queue",
-            description = "Wait until no active rollout of the component overlaps the targets, and start then.")
+            description = "If other rollouts of the component have the targets, let the controllers start it after those.")
     boolean queue;
 
     @Mixin
@@ -35,21 +38,41 @@ final class StartCommand extends ApiCommand {
     @Override
     protected void execute(KoruClient client) throws IOException, InterruptedException {
         RolloutSpec spec = Yaml.readRequest(file, RolloutSpec.class);
-        Optional<RolloutStatus> status = queue
-                ? wait.watcher.awaitStart(() -> startOrReattach(client, spec), output)
-                : Optional.of(startOrReattach(client, spec));
+        Optional<RolloutStatus> status = startOrReattach(client, spec);
+        if (status.isEmpty()) {
+            ItemList<QueuedRollout> entries = client.call(RolloutEndpoints.ENQUEUE_ROLLOUT, spec);
+            if (!wait.isEnabled()) {
+                entries.items().stream()
+                        .filter(entry -> entry.name().equals(spec.name()))
+                        .forEach(entry -> output.printResult(
+                                entry, queued -> "Rollout " + spec.name() + " is queued, " + QueueCommands.formatState(queued) + "."));
+                return;
+            }
+            status = wait.watcher.awaitStart(client, spec.name(), output);
+        }
         setExitCode(
                 status.isEmpty()
                         ? ExitCodes.WAIT_TIMEOUT
                         : wait.reportRollout(client, status.get(), RolloutWatcher.Goal.ENDED, output));
     }
 
-    private RolloutStatus startOrReattach(KoruClient client, RolloutSpec spec) {
+    /** Returns empty if the rollout has to be queued. It must not overtake one that is waiting. */
+    private Optional<RolloutStatus> startOrReattach(KoruClient client, RolloutSpec spec) {
         if (wait.isEnabled() && isStarted(client, spec)) {
             output.printProgress("Rollout " + spec.name() + " was already started with this spec; following it.");
-            return client.rollouts().getRolloutStatus(spec.name());
+            return Optional.of(client.rollouts().getRolloutStatus(spec.name()));
         }
-        return client.rollouts().startRollout(spec);
+        if (queue && client.call(RolloutEndpoints.LIST_QUEUE).items().stream().anyMatch(entry -> entry.failure() == null)) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(client.rollouts().startRollout(spec));
+        } catch (ApiException e) {
+            if (queue && e.code() == ErrorCode.CONFLICT && String.valueOf(e.getMessage()).startsWith(RolloutApi.OVERLAP_MESSAGE)) {
+                return Optional.empty();
+            }
+            throw e;
+        }
     }
 
     private static boolean isStarted(KoruClient client, RolloutSpec spec) {

@@ -9,7 +9,11 @@ import dev.koru.controller.state.ComponentStates;
 import dev.koru.controller.state.DesiredStates;
 import dev.koru.controller.state.Enrollments;
 import dev.koru.controller.state.Models;
+import dev.koru.controller.state.Pins;
 import dev.koru.protocol.Components;
+import dev.koru.protocol.wire.ModelManifest;
+import java.util.HashMap;
+import java.util.Map;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Releases;
 import dev.koru.protocol.report.RobotConditions;
@@ -39,6 +43,7 @@ final class RobotDescriber {
     /** The components that a description of "main" includes. */
     private final SortedMap<String, Assignments> otherAssignments = new TreeMap<>();
 
+    private final Map<Integer, ModelManifest> pinnedModels = new HashMap<>();
     private final ModelNames models;
     private final Set<String> revokedNames;
 
@@ -53,6 +58,7 @@ final class RobotDescriber {
                             component,
                             DesiredStates.buildAssignments(ComponentStates.selectComponent(state, component))));
         }
+        Pins.describePins(state).forEach(pin -> pinnedModels.put(pin.getRobotId(), pin.getModel()));
         models = new ModelNames(state);
         revokedNames = Set.copyOf(state.getRevocations().getRobotNamesList());
     }
@@ -69,7 +75,7 @@ final class RobotDescriber {
                 robot.getCohortId(),
                 getState(robot),
                 robot.hasStatus() ? models.getName(status.getRunningModelId()) : null,
-                findDesiredName(assignments, robot),
+                findDesiredName(state.getSelectedComponent(), assignments, robot),
                 robot.hasStatus() ? formatCondition(status) : null,
                 findCause(robot),
                 robot.hasLastSeenAgeMillis() ? robot.getLastSeenAgeMillis() : null,
@@ -90,15 +96,18 @@ final class RobotDescriber {
                 status.filter(found -> found.getRunningModelId() != 0)
                         .map(found -> models.getName(found.getRunningModelId()))
                         .orElse(null),
-                findDesiredName(own, robot),
+                findDesiredName(component, own, robot),
                 status.map(RobotDescriber::formatCondition).orElse(null),
                 robot.hasStatus() && !robot.getStatus().getSupportsComponents()
                         ? "upgrade the agent: it predates components"
                         : status.map(found -> toNullIfEmpty(found.getCause())).orElse(null));
     }
 
-    private @Nullable String findDesiredName(Assignments own, RobotStatusPage.Robot robot) {
-        return DesiredStates.findDesiredDigest(DesiredStates.getState(own, robot.getCohortId()))
+    private @Nullable String findDesiredName(String component, Assignments own, RobotStatusPage.Robot robot) {
+        return Optional.ofNullable(pinnedModels.get(robot.getRobotId()))
+                .filter(model -> model.getComponent().equals(component))
+                .map(ModelManifest::getDigest)
+                .or(() -> DesiredStates.findDesiredDigest(DesiredStates.getState(own, robot.getCohortId())))
                 .map(digest -> models.getName(ModelDigests.toModelId(digest)))
                 .orElse(null);
     }

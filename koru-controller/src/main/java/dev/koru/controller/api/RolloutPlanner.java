@@ -34,6 +34,10 @@ final class RolloutPlanner {
 
     /** Selects the target cohorts, and throws {@link ApiException} if the rollout could not start. */
     RolloutPlanner(ControllerState state, RolloutSpec spec, boolean retry, BitSet unsupportedCohortIds) {
+        this(state, spec, retry, spec.takeOver(), unsupportedCohortIds);
+    }
+
+    RolloutPlanner(ControllerState state, RolloutSpec spec, boolean retry, boolean allowsOverlap, BitSet unsupportedCohortIds) {
         this.state = state;
         this.spec = spec;
         table = state.getInventory().getTable();
@@ -70,7 +74,7 @@ final class RolloutPlanner {
         if (targets.isEmpty()) {
             throw ApiException.conflict("the agents of all target cohorts predate components; upgrade them first");
         }
-        StartValidator.checkStart(state, spec.name(), model.getDigest(), targets, retry, spec.takeOver());
+        StartValidator.checkStart(state, spec.name(), model.getDigest(), targets, retry, allowsOverlap);
     }
 
     /** Returns the note on the cohorts that are no targets because of their agents, if there are any. */
@@ -90,14 +94,19 @@ final class RolloutPlanner {
         return GatePlans.createPlan(state, spec, model.getDigest(), targets, history, seed);
     }
 
-    RolloutRecord createRollout(GatePlan plan, FleetHistory history, long rolloutId) {
-        RolloutRecord.Builder rollout = RolloutRecord.newBuilder()
-                .setId(rolloutId)
+    /** Returns the fields that need no plan. */
+    RolloutRecord.Builder createRecord() {
+        return RolloutRecord.newBuilder()
                 .setName(spec.name())
                 .setModel(model)
                 .setSpec(StoredDocuments.writeDocument(spec, StoredSpec.newBuilder()))
+                .addAllTargetCohortIds(Cohorts.toList(targets));
+    }
+
+    RolloutRecord createRollout(GatePlan plan, FleetHistory history, long rolloutId) {
+        RolloutRecord.Builder rollout = createRecord()
+                .setId(rolloutId)
                 .setGatePlan(plan.toByteString())
-                .addAllTargetCohortIds(Cohorts.toList(targets))
                 .setWatchMillis(plan.getSpec().getWatchMillis());
         spec.stages()
                 .forEach(stage -> rollout.addStages(

@@ -6,7 +6,9 @@ import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.ApprovalRequest;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionQuery;
+import dev.koru.api.rollout.DequeueRequest;
 import dev.koru.api.rollout.Explanation;
+import dev.koru.api.rollout.QueuedRollout;
 import dev.koru.api.rollout.PauseRequest;
 import dev.koru.api.rollout.RetryRequest;
 import dev.koru.api.rollout.RollbackRequest;
@@ -30,6 +32,7 @@ public final class RolloutService implements RolloutApi {
     private final RolloutStarter starter;
     private final RolloutCommands commands;
     private final RevertService reverts;
+    private final QueueService queue;
 
     public RolloutService(
             RequestExecutor requests,
@@ -44,6 +47,27 @@ public final class RolloutService implements RolloutApi {
                 requests, queries, gateRunner, partitions, new RolloutHeapLimit(maxHeapBytes), transfers);
         commands = new RolloutCommands(requests, queries, gateRunner);
         reverts = new RevertService(requests, queries);
+        queue = new QueueService(requests, starter);
+    }
+
+    /** Starts queued rollouts from now on, while this replica leads. Thread-safe. */
+    public void start() {
+        queue.start();
+    }
+
+    @Override
+    public CompletableFuture<List<QueuedRollout>> listQueue() {
+        return queue.listQueue();
+    }
+
+    @Override
+    public CompletableFuture<List<QueuedRollout>> enqueueRollout(MutationContext context, RolloutSpec spec) {
+        return queue.enqueueRollout(context, spec);
+    }
+
+    @Override
+    public CompletableFuture<List<QueuedRollout>> dequeueRollout(MutationContext context, DequeueRequest request) {
+        return queue.dequeueRollout(context, request);
     }
 
     @Override

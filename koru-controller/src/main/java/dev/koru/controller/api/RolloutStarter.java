@@ -16,6 +16,7 @@ import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.policy.Policies;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.QueueEntry;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StartRollout;
 import dev.koru.controller.proto.StoredPlan;
@@ -45,6 +46,8 @@ import java.util.concurrent.Executor;
 final class RolloutStarter {
     /** A generated seed is short enough to copy into a specification, and exact in every JSON parser. */
     private static final long MAX_GENERATED_SEED = 1_000_000_000;
+
+    static final String FREEZE_MESSAGE = "the first stage cannot start. ";
 
     private final RequestExecutor requests;
     private final RolloutQueries queries;
@@ -110,6 +113,29 @@ final class RolloutStarter {
                         command, state -> prepareStart(state, spec, false).thenApply(command::setStartRollout)));
     }
 
+    /** Checks everything about a start except its overlaps, and returns the rollout without a plan. */
+    CompletableFuture<RolloutRecord> planQueuedRollout(ControllerState clusterState, RolloutSpec spec) {
+        ControllerState state = ComponentStates.selectByModel(clusterState, spec.model());
+        return queries.findUnsupportedCohorts(state.getSelectedComponent())
+                .thenApplyAsync(
+                        unsupported -> {
+                            FreezeWindows.checkWindows(spec);
+                            return new RolloutPlanner(state, spec, false, true, unsupported).createRecord().build();
+                        },
+                        requests.getBulkWorker());
+    }
+
+    CompletableFuture<ControllerState> startQueuedRollout(QueueEntry entry, RolloutSpec spec) {
+        Command.Builder command = requests.createCommand(
+                new MutationContext(entry.getActor(), ""), "rollout.start", spec.name(), "model " + spec.model() + ", from the queue");
+        return requests.prepareAndSave(command, state -> prepareStart(state, spec, false).thenApply(start -> {
+            if (!start.getRollout().getModel().getDigest().equals(entry.getDigest())) {
+                throw ApiException.conflict("model '" + spec.model() + "' has another digest than when the rollout was queued");
+            }
+            return command.setStartRollout(start.toBuilder().setQueueEntryId(entry.getId()));
+        }));
+    }
+
     CompletableFuture<RolloutStatus> retryRollout(MutationContext context, String rollout, RetryRequest request) {
         String reason = ("Retry of " + rollout + ". " + Objects.requireNonNullElse(request.reason(), "")).strip();
         Command.Builder command = requests.createDecision(context, "rollout.retry", request.name(), reason);
@@ -169,7 +195,7 @@ final class RolloutStarter {
                             Cohorts.toSet(start.getFirstStep().getAdvance().getAddedCohortIdsList()),
                             requests.getWallTime())
                     .ifPresent(freeze -> {
-                        throw ApiException.conflict("the first stage cannot start. " + freeze);
+                        throw ApiException.conflict(FREEZE_MESSAGE + freeze);
                     });
             return start.setRetry(retry).setTakeOver(spec.takeOver()).build();
         });

@@ -143,6 +143,8 @@ final class TokenScope {
                                 ? List.of(command.getChangePins().getAdded())
                                 : command.getChangePins().getRemovedList())
                         .stream().mapToInt(PinRecord::getCohortId)));
+            case CHANGE_QUEUE ->
+                Optional.of(Cohorts.toSet((command.getChangeQueue().hasAdded() ? command.getChangeQueue().getAdded() : command.getChangeQueue().getEntry()).getTargetCohortIdsList()));
             case SET_BASELINE ->
                 Optional.of(Cohorts.toSet(command.getSetBaseline().getCohortIdsList()));
             case START_ROLLOUT ->

@@ -143,6 +143,7 @@ public final class Commands {
                         scoped -> ReportedPromotions.recordReports(scoped.getState(), command.getRecordPromotions()));
             case RECORD_HOLDS -> HoldRecorder.recordHolds(transaction, command.getRecordHolds());
             case RELEASE_HOLDS -> HoldControl.releaseForOperator(transaction, command.getReleaseHolds());
+            case CHANGE_QUEUE -> RolloutQueue.changeQueue(transaction, command.getChangeQueue());
             case CHANGE_PINS -> Pins.changePins(transaction, command.getChangePins());
             case BODY_NOT_SET -> {}
         }

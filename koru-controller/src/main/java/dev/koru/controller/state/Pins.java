@@ -108,6 +108,7 @@ public final class Pins {
         SigningKeys.checkSigner(state, model);
         Models.checkHardware(table, model, cohortIds);
         StartValidator.checkKnownGoodModels(state, cohortIds);
+        RequirementControl.checkStart(state, model, cohortIds);
         Rollouts.listMonitored(state).stream()
                 .filter(rollout -> Rollouts.hasModel(rollout, pin.getDigest()))
                 .findFirst()

@@ -44,6 +44,7 @@ final class RolloutControl {
             rollout.setStartGeneration(state.getStamp().getGeneration());
             LostCohorts.removeDeferredRollback(state, rollout.getModel().getDigest());
         }
+        RolloutQueue.recordStart(state, command);
         state.addRollouts(rollout);
         transaction.saveDecision(
                 state.getRolloutsCount() - 1, rollout, DecisionRecord.Kind.START, Rollouts.getCanaryCohorts(rollout));

@@ -294,7 +294,13 @@ public final class RobotQueries {
             row.addAllLastEvidenceEpochSeconds(
                     robot.getTimeline(query.getComponent()).listLastEvidenceSeconds());
         }
-        Optional.ofNullable(robot.getStatus(query.getComponent())).ifPresent(row::setStatus);
+        RobotStatus status = robot.getStatus();
+        if (status != null) {
+            // Only the status of "main" has the fields that describe the agent.
+            row.setStatus(RobotState.selectComponent(status, query.getComponent()).toBuilder()
+                    .setAgentVersion(status.getAgentVersion())
+                    .setCertificateExpiryEpochSeconds(status.getCertificateExpiryEpochSeconds()));
+        }
         robot.getLastSeenMillis().ifPresent(millis -> row.setLastSeenAgeMillis(state.clockMillis - millis));
         return row.build();
     }

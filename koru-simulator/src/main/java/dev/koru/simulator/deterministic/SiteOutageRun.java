@@ -47,13 +47,13 @@ final class SiteOutageRun {
     final Simulation simulation;
     final VirtualCluster cluster;
     final VirtualClient client;
+    final VirtualOperator operator;
     final VirtualSiteNode node;
     final VirtualModel model;
     final List<VirtualRobot> siteRobots;
 
     private final SplittableRandom random;
     private final VirtualFleet fleet;
-    private final VirtualOperator operator;
     private final List<String> failures = new ArrayList<>();
     private boolean flooding;
 
