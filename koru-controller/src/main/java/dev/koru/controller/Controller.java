@@ -214,13 +214,13 @@ public final class Controller {
         UploadWriter uploadWriter = new UploadWriter(context, modelStore, modelReplicator, uploadTracker);
         UploadService uploads = new UploadService(context, requests, uploadWriter, uploadTracker, modelCopies, tracker);
         RolloutService rollouts = new RolloutService(
-                                requests,
-                                gateRunner,
-                                partitions,
-                                tracker,
-                                observer,
-                                options.maxHeapBytes(),
-                                new TransferEstimator(modelStore));
+                requests,
+                gateRunner,
+                partitions,
+                tracker,
+                observer,
+                options.maxHeapBytes(),
+                new TransferEstimator(modelStore));
         rollouts.start();
         return new Controller(
                 replica,

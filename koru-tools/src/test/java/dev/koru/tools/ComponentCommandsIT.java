@@ -11,8 +11,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -38,11 +38,16 @@ class ComponentCommandsIT {
                 .contains("Rollout g3 is queued, waiting for rollout g2.");
         cluster.runCommand("rollout start ./g4.yaml --queue", 0);
         cluster.runCommand("rollout dequeue g4", 0);
-        assertThat(cluster.runCommand("rollout queue", 0).output()).containsPattern("g3 +g3 +grasping").doesNotContain("g4");
+        assertThat(cluster.runCommand("rollout queue", 0).output())
+                .containsPattern("g3 +g3 +grasping")
+                .doesNotContain("g4");
         cluster.runCommand("rollout rollback g2", 0);
 
         Polling.pollUntil(
-                () -> cluster.runCommand("rollout queue", 0).output(), queue -> !queue.contains("g3"), Duration.ofMillis(200), Duration.ofMinutes(1));
+                () -> cluster.runCommand("rollout queue", 0).output(),
+                queue -> !queue.contains("g3"),
+                Duration.ofMillis(200),
+                Duration.ofMinutes(1));
         assertThat(cluster.runCommand("rollout status g3", 0).output()).contains("of component grasping");
         assertThat(cluster.runCommand("model components", 0).output())
                 .containsPattern("main +base: 10 +m2")

@@ -32,11 +32,13 @@ class ComponentRecoveryIT {
         rebuildCluster();
 
         assertThat(cluster.runCommand("rollout queue", 0).output()).doesNotContain("g3");
-        assertThat(cluster.runCommand("rollout start ./g3.yaml", ExitCodes.CONFLICT).errors())
+        assertThat(cluster.runCommand("rollout start ./g3.yaml", ExitCodes.CONFLICT)
+                        .errors())
                 .contains("no known-good model of component 'grasping'");
         cluster.runCommand("model baseline p1", 0);
         cluster.runCommand("model baseline g1", 0);
-        assertThat(cluster.runCommand("rollout start ./g4.yaml", ExitCodes.CONFLICT).errors())
+        assertThat(cluster.runCommand("rollout start ./g4.yaml", ExitCodes.CONFLICT)
+                        .errors())
                 .contains("requires perception>=41");
         assertThat(cluster.runCommand("rollout start ./g3.yaml", 0).output()).contains("of component grasping");
     }
@@ -46,7 +48,10 @@ class ComponentRecoveryIT {
         assertThat(runOffline("drill", "koru.backup", "drill").output()).doesNotContain("lacks the files");
         try {
             drill.start();
-            assertThat(CommandResult.run("model", "components", "--cluster-directory=" + drill.directory().root())
+            assertThat(CommandResult.run(
+                                    "model",
+                                    "components",
+                                    "--cluster-directory=" + drill.directory().root())
                             .expectExitCode(0)
                             .output())
                     .contains("perception", "grasping");
@@ -58,7 +63,9 @@ class ComponentRecoveryIT {
     private static void rebuildCluster() throws Exception {
         cluster.getServers().stop();
         LocalDisk.open(cluster.getDirectory().root()).delete("nodes");
-        Yaml.write(cluster.resolvePath("nodes.yaml"), new ClusterSpec(ClusterSpec.createLocal(1, 0).nodes(), null));
+        Yaml.write(
+                cluster.resolvePath("nodes.yaml"),
+                new ClusterSpec(ClusterSpec.createLocal(1, 0).nodes(), null));
         runOffline("rebuild", "koru.backup", "nodes.yaml");
         cluster.getServers().start();
     }

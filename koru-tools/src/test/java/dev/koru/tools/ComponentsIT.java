@@ -105,7 +105,9 @@ class ComponentsIT {
         assertSwitchesOfAllRobots(PERCEPTION, 1, 2);
         assertSwitchesOfAllRobots(NAVIGATION, 1, 2);
         assertThat(listWatchedRollouts()).containsExactlyInAnyOrder("perception-2", "navigation-2");
-        assertThat(runCommand("robot list --json --component grasping").parseJson().findValues("certificate_expires_at"))
+        assertThat(runCommand("robot list --json --component grasping")
+                        .parseJson()
+                        .findValues("certificate_expires_at"))
                 .hasSize(robotIds.size())
                 .allMatch(JsonNode::isTextual);
 

@@ -96,7 +96,8 @@ public record DaemonConfig(
     /** Creates a configuration whose other fields have their defaults. */
     public static DaemonConfig createDefault(
             List<String> gateways, List<URI> apiEndpoints, @Nullable String installedModel) {
-        return new DaemonConfig(gateways, apiEndpoints, installedModel, null, null, null, null, null, null, null, null, null);
+        return new DaemonConfig(
+                gateways, apiEndpoints, installedModel, null, null, null, null, null, null, null, null, null);
     }
 
     /** Parses {@code HOST:BASE_PORT}. {@code name} is the required certificate name, or empty for any. */

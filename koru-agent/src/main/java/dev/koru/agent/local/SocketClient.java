@@ -1,7 +1,7 @@
 package dev.koru.agent.local;
 
-import dev.koru.protocol.report.HealthReport;
 import dev.koru.api.json.Json;
+import dev.koru.protocol.report.HealthReport;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;

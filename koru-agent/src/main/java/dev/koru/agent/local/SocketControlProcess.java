@@ -247,7 +247,10 @@ public final class SocketControlProcess extends LocalControlProcess {
         } else if (hangMillis.isEmpty()) {
             hangMillis = OptionalLong.of(eventLoop.getTimeMillis());
         } else if (eventLoop.getTimeMillis() - hangMillis.getAsLong() >= HANG_CONFIRMATION_MILLIS) {
-            LOG.warn("The control process{} has not reported within hang_timeout_seconds, on model {}", componentLabel, runningDigest);
+            LOG.warn(
+                    "The control process{} has not reported within hang_timeout_seconds, on model {}",
+                    componentLabel,
+                    runningDigest);
             hangMillis = OptionalLong.empty();
             recordFailedModel(Objects.requireNonNull(runningDigest), Objects.requireNonNull(listener));
         }
@@ -288,7 +291,8 @@ public final class SocketControlProcess extends LocalControlProcess {
         }
         if (getOverdueMillis() >= REPORT_TIMEOUT_MILLIS) {
             return new Diagnosis(
-                    Condition.CONDITION_NOT_REPORTING, "the control process stopped reporting during work, while others go on; it may be hung");
+                    Condition.CONDITION_NOT_REPORTING,
+                    "the control process stopped reporting during work, while others go on; it may be hung");
         }
         if (runningDigest == null || isLoading()) {
             return new Diagnosis(Condition.CONDITION_LOADING, "the control process has not loaded the model yet");

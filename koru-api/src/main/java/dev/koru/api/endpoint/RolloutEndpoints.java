@@ -13,8 +13,8 @@ import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionQuery;
 import dev.koru.api.rollout.DequeueRequest;
 import dev.koru.api.rollout.Explanation;
-import dev.koru.api.rollout.QueuedRollout;
 import dev.koru.api.rollout.PauseRequest;
+import dev.koru.api.rollout.QueuedRollout;
 import dev.koru.api.rollout.RetryRequest;
 import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutPlan;
@@ -28,12 +28,22 @@ public final class RolloutEndpoints {
             SLOW_ACTION, "/plans", VIEWER, RolloutSpec.class, RolloutPlan.class, "Plan a rollout without starting it");
     public static final Endpoint<RolloutSpec, RolloutStatus> START_ROLLOUT =
             Endpoint.of(SLOW_ACTION, "/rollouts", OPERATOR, RolloutSpec.class, RolloutStatus.class, "Start a rollout");
-    public static final Endpoint<NoParameters, ItemList<QueuedRollout>> LIST_QUEUE =
-            Endpoint.ofList(READ, "/queue", VIEWER, NoParameters.class, QueuedRollout.class, "List the queued rollouts");
-    public static final Endpoint<RolloutSpec, ItemList<QueuedRollout>> ENQUEUE_ROLLOUT =
-            Endpoint.ofList(SLOW_ACTION, "/queue", OPERATOR, RolloutSpec.class, QueuedRollout.class, "Queue a rollout, and list the queue");
-    public static final Endpoint<DequeueRequest, ItemList<QueuedRollout>> DEQUEUE_ROLLOUT =
-            Endpoint.ofList(ACTION, "/queue/remove", OPERATOR, DequeueRequest.class, QueuedRollout.class, "Remove a queued rollout, and list the others");
+    public static final Endpoint<NoParameters, ItemList<QueuedRollout>> LIST_QUEUE = Endpoint.ofList(
+            READ, "/queue", VIEWER, NoParameters.class, QueuedRollout.class, "List the queued rollouts");
+    public static final Endpoint<RolloutSpec, ItemList<QueuedRollout>> ENQUEUE_ROLLOUT = Endpoint.ofList(
+            SLOW_ACTION,
+            "/queue",
+            OPERATOR,
+            RolloutSpec.class,
+            QueuedRollout.class,
+            "Queue a rollout, and list the queue");
+    public static final Endpoint<DequeueRequest, ItemList<QueuedRollout>> DEQUEUE_ROLLOUT = Endpoint.ofList(
+            ACTION,
+            "/queue/remove",
+            OPERATOR,
+            DequeueRequest.class,
+            QueuedRollout.class,
+            "Remove a queued rollout, and list the others");
     public static final Endpoint<PageQuery, ItemList<RolloutStatus>> LIST_ROLLOUTS =
             Endpoint.ofList(READ, "/rollouts", VIEWER, PageQuery.class, RolloutStatus.class, "List rollouts");
     public static final Endpoint<NoParameters, RolloutSpec> GET_SPEC =

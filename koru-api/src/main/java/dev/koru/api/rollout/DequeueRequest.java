@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Removes a queued rollout.
  *
+ * @param name name of the queued rollout
  * @param reason text for the audit log
  */
 public record DequeueRequest(String name, @Nullable String reason) {

@@ -1,7 +1,6 @@
 package dev.koru.cli.rollout;
 
 import dev.koru.api.ApiException;
-import dev.koru.api.ErrorCode;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.endpoint.RolloutEndpoints;
@@ -91,10 +90,12 @@ final class RolloutWatcher {
     }
 
     /** Returns the status of the queued rollout {@code name} once it has started, or empty if the timeout passes. */
-    Optional<RolloutStatus> awaitStart(KoruClient client, String name, OutputOptions output) throws InterruptedException {
+    Optional<RolloutStatus> awaitStart(KoruClient client, String name, OutputOptions output)
+            throws InterruptedException {
         KoruClient pollingClient = client.withRetryTimeout(Duration.ZERO);
         do {
-            Optional<RolloutStatus> status = tryFetch(() -> findStartedStatus(pollingClient, name, output), output).flatMap(found -> found);
+            Optional<RolloutStatus> status = tryFetch(() -> findStartedStatus(pollingClient, name, output), output)
+                    .flatMap(found -> found);
             if (status.isPresent()) {
                 return status;
             }

@@ -3,8 +3,8 @@ package dev.koru.cli.rollout;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.client.KoruClient;
-import dev.koru.api.endpoint.RolloutEndpoints;
 import dev.koru.api.endpoint.ItemList;
+import dev.koru.api.endpoint.RolloutEndpoints;
 import dev.koru.api.json.Yaml;
 import dev.koru.api.rollout.QueuedRollout;
 import dev.koru.api.rollout.RolloutApi;
@@ -29,7 +29,8 @@ final class StartCommand extends ApiCommand {
 
     @Option(
             names = "--queue",
-            description = "If other rollouts of the component have the targets, let the controllers start it after those.")
+            description =
+                    "If other rollouts of the component have the targets, let the controllers start it after those.")
     boolean queue;
 
     @Mixin
@@ -45,7 +46,9 @@ final class StartCommand extends ApiCommand {
                 entries.items().stream()
                         .filter(entry -> entry.name().equals(spec.name()))
                         .forEach(entry -> output.printResult(
-                                entry, queued -> "Rollout " + spec.name() + " is queued, " + QueueCommands.formatState(queued) + "."));
+                                entry,
+                                queued -> "Rollout " + spec.name() + " is queued, " + QueueCommands.formatState(queued)
+                                        + "."));
                 return;
             }
             status = wait.watcher.awaitStart(client, spec.name(), output);
@@ -62,13 +65,17 @@ final class StartCommand extends ApiCommand {
             output.printProgress("Rollout " + spec.name() + " was already started with this spec; following it.");
             return Optional.of(client.rollouts().getRolloutStatus(spec.name()));
         }
-        if (queue && client.call(RolloutEndpoints.LIST_QUEUE).items().stream().anyMatch(entry -> entry.failure() == null)) {
+        if (queue
+                && client.call(RolloutEndpoints.LIST_QUEUE).items().stream()
+                        .anyMatch(entry -> entry.failure() == null)) {
             return Optional.empty();
         }
         try {
             return Optional.of(client.rollouts().startRollout(spec));
         } catch (ApiException e) {
-            if (queue && e.code() == ErrorCode.CONFLICT && String.valueOf(e.getMessage()).startsWith(RolloutApi.OVERLAP_MESSAGE)) {
+            if (queue
+                    && e.code() == ErrorCode.CONFLICT
+                    && String.valueOf(e.getMessage()).startsWith(RolloutApi.OVERLAP_MESSAGE)) {
                 return Optional.empty();
             }
             throw e;

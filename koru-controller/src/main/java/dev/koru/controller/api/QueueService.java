@@ -57,13 +57,15 @@ final class QueueService {
     }
 
     CompletableFuture<List<QueuedRollout>> enqueueRollout(MutationContext context, RolloutSpec spec) {
-        Command.Builder command = requests.createCommand(context, "rollout.enqueue", spec.name(), "model " + spec.model());
+        Command.Builder command =
+                requests.createCommand(context, "rollout.enqueue", spec.name(), "model " + spec.model());
         return requests.prepareAndSave(command, state -> {
                     if (!FeatureLevels.supportsRolloutQueue(state.getSettings())) {
                         throw ApiException.conflict("a queued rollout needs feature level 7; upgrade every node first");
                     }
                     return starter.planQueuedRollout(state, spec)
-                            .thenApply(rollout -> command.setChangeQueue(ChangeQueue.newBuilder().setAdded(createEntry(rollout))));
+                            .thenApply(rollout -> command.setChangeQueue(
+                                    ChangeQueue.newBuilder().setAdded(createEntry(rollout))));
                 })
                 .thenApply(QueueService::describeQueue);
     }
@@ -74,7 +76,9 @@ final class QueueService {
                     QueueEntry entry = RolloutQueue.findEntry(state, request.name())
                             .orElseThrow(() -> ApiException.notFound("rollout '" + request.name() + "' is not queued"));
                     command.setChangeQueue(ChangeQueue.newBuilder()
-                            .setEntry(QueueEntry.newBuilder().setId(entry.getId()).addAllTargetCohortIds(entry.getTargetCohortIdsList())));
+                            .setEntry(QueueEntry.newBuilder()
+                                    .setId(entry.getId())
+                                    .addAllTargetCohortIds(entry.getTargetCohortIdsList())));
                 })
                 .thenApply(QueueService::describeQueue);
     }
@@ -102,14 +106,17 @@ final class QueueService {
                 .findFirst()
                 .ifPresent(entry -> {
                     retryMillisByEntryId.put(entry.getId(), nowMillis + RETRY_DELAY_MILLIS);
-                    pendingStart = startRollout(state, entry).exceptionallyCompose(failure -> saveFailure(entry, failure));
+                    pendingStart =
+                            startRollout(state, entry).exceptionallyCompose(failure -> saveFailure(entry, failure));
                 });
     }
 
     private CompletableFuture<ControllerState> startRollout(ControllerState state, QueueEntry entry) {
         // An actor without a token has no limits.
-        return entry.getActorHasToken() && AccessControl.findToken(state, entry.getActor()).isEmpty()
-                ? CompletableFuture.failedFuture(ApiException.forbidden("token '" + entry.getActor() + "' no longer exists"))
+        return entry.getActorHasToken()
+                        && AccessControl.findToken(state, entry.getActor()).isEmpty()
+                ? CompletableFuture.failedFuture(
+                        ApiException.forbidden("token '" + entry.getActor() + "' no longer exists"))
                 : starter.startQueuedRollout(entry, StoredDocuments.readDocument(entry.getSpec(), RolloutSpec.class));
     }
 
@@ -119,11 +126,13 @@ final class QueueService {
         String message = String.valueOf(refusal.getMessage());
         if (refusal.code().isRetryable()
                 || (refusal.code() == ErrorCode.CONFLICT
-                        && (message.startsWith(RolloutApi.OVERLAP_MESSAGE) || message.startsWith(RolloutStarter.FREEZE_MESSAGE)))) {
+                        && (message.startsWith(RolloutApi.OVERLAP_MESSAGE)
+                                || message.startsWith(RolloutStarter.FREEZE_MESSAGE)))) {
             return CompletableFuture.failedFuture(refusal);
         }
         return requests.saveCommand(Commands.createCommand(Commands.SYSTEM_ACTOR)
-                .setOperation(Commands.createOperation("rollout.dequeue", entry.getSpec().getName(), message))
+                .setOperation(Commands.createOperation(
+                        "rollout.dequeue", entry.getSpec().getName(), message))
                 .setChangeQueue(ChangeQueue.newBuilder()
                         .setEntry(QueueEntry.newBuilder().setId(entry.getId()).setFailure(message))));
     }
@@ -136,7 +145,9 @@ final class QueueService {
                         Components.toDisplayName(entry.getComponent()),
                         Instant.ofEpochMilli(entry.getEpochMillis()),
                         entry.getActor(),
-                        entry.getFailure().isEmpty() ? RolloutQueue.findPredecessor(state, entry).orElse(null) : null,
+                        entry.getFailure().isEmpty()
+                                ? RolloutQueue.findPredecessor(state, entry).orElse(null)
+                                : null,
                         entry.getFailure().isEmpty() ? null : entry.getFailure()))
                 .toList();
     }

@@ -37,7 +37,12 @@ final class RolloutPlanner {
         this(state, spec, retry, spec.takeOver(), unsupportedCohortIds);
     }
 
-    RolloutPlanner(ControllerState state, RolloutSpec spec, boolean retry, boolean allowsOverlap, BitSet unsupportedCohortIds) {
+    RolloutPlanner(
+            ControllerState state,
+            RolloutSpec spec,
+            boolean retry,
+            boolean allowsOverlap,
+            BitSet unsupportedCohortIds) {
         this.state = state;
         this.spec = spec;
         table = state.getInventory().getTable();

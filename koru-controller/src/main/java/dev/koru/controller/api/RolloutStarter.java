@@ -120,20 +120,28 @@ final class RolloutStarter {
                 .thenApplyAsync(
                         unsupported -> {
                             FreezeWindows.checkWindows(spec);
-                            return new RolloutPlanner(state, spec, false, true, unsupported).createRecord().build();
+                            return new RolloutPlanner(state, spec, false, true, unsupported)
+                                    .createRecord()
+                                    .build();
                         },
                         requests.getBulkWorker());
     }
 
     CompletableFuture<ControllerState> startQueuedRollout(QueueEntry entry, RolloutSpec spec) {
         Command.Builder command = requests.createCommand(
-                new MutationContext(entry.getActor(), ""), "rollout.start", spec.name(), "model " + spec.model() + ", from the queue");
-        return requests.prepareAndSave(command, state -> prepareStart(state, spec, false).thenApply(start -> {
-            if (!start.getRollout().getModel().getDigest().equals(entry.getDigest())) {
-                throw ApiException.conflict("model '" + spec.model() + "' has another digest than when the rollout was queued");
-            }
-            return command.setStartRollout(start.toBuilder().setQueueEntryId(entry.getId()));
-        }));
+                new MutationContext(entry.getActor(), ""),
+                "rollout.start",
+                spec.name(),
+                "model " + spec.model() + ", from the queue");
+        return requests.prepareAndSave(
+                command,
+                state -> prepareStart(state, spec, false).thenApply(start -> {
+                    if (!start.getRollout().getModel().getDigest().equals(entry.getDigest())) {
+                        throw ApiException.conflict(
+                                "model '" + spec.model() + "' has another digest than when the rollout was queued");
+                    }
+                    return command.setStartRollout(start.toBuilder().setQueueEntryId(entry.getId()));
+                }));
     }
 
     CompletableFuture<RolloutStatus> retryRollout(MutationContext context, String rollout, RetryRequest request) {

@@ -144,7 +144,10 @@ final class TokenScope {
                                 : command.getChangePins().getRemovedList())
                         .stream().mapToInt(PinRecord::getCohortId)));
             case CHANGE_QUEUE ->
-                Optional.of(Cohorts.toSet((command.getChangeQueue().hasAdded() ? command.getChangeQueue().getAdded() : command.getChangeQueue().getEntry()).getTargetCohortIdsList()));
+                Optional.of(Cohorts.toSet((command.getChangeQueue().hasAdded()
+                                ? command.getChangeQueue().getAdded()
+                                : command.getChangeQueue().getEntry())
+                        .getTargetCohortIdsList()));
             case SET_BASELINE ->
                 Optional.of(Cohorts.toSet(command.getSetBaseline().getCohortIdsList()));
             case START_ROLLOUT ->

@@ -72,7 +72,7 @@ public final class Generations {
                 .clearStagedFragments()
                 .clearSiteHolds()
                 .clearPins()
-.clearQueue()
+                .clearQueue()
                 .clearAnnouncedModels();
         RecoveryControl.recordRecoveredStamp(state, last);
         transaction.forEachComponent(Generations::endActiveRollouts);

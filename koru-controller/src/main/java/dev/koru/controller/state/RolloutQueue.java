@@ -57,7 +57,8 @@ public final class RolloutQueue {
         if (Models.findIndex(state, entry.getDigest()).isPresent()) {
             transaction
                     .withReason("Queued rollout '%s' cannot start: %s"
-                            .formatted(entry.getSpec().getName(), change.getEntry().getFailure()))
+                            .formatted(
+                                    entry.getSpec().getName(), change.getEntry().getFailure()))
                     .saveModelDecision(DecisionRecord.Kind.PAGE, entry.getDigest(), new BitSet());
         }
     }
@@ -67,7 +68,8 @@ public final class RolloutQueue {
         if (start.getQueueEntryId() != 0) {
             state.removeQueue(getIndex(state, start.getQueueEntryId()));
         }
-        findEntry(state, start.getRollout().getName()).ifPresent(entry -> state.removeQueue(getIndex(state, entry.getId())));
+        findEntry(state, start.getRollout().getName())
+                .ifPresent(entry -> state.removeQueue(getIndex(state, entry.getId())));
     }
 
     /** A repeated request keeps its position. One that has failed is replaced. */
@@ -77,7 +79,9 @@ public final class RolloutQueue {
         QueueEntry existing = findEntry(state, name).orElse(null);
         if (existing != null && existing.getFailure().isEmpty()) {
             if (!existing.getSpec().equals(added.getSpec())) {
-                throw ApiException.conflict("rollout '%s' is queued with another spec; remove it with: koru rollout dequeue %1$s".formatted(name));
+                throw ApiException.conflict(
+                        "rollout '%s' is queued with another spec; remove it with: koru rollout dequeue %1$s"
+                                .formatted(name));
             }
             return;
         }
@@ -85,7 +89,8 @@ public final class RolloutQueue {
             state.removeQueue(getIndex(state, existing.getId()));
         }
         if (state.getQueueCount() >= MAX_ENTRY_COUNT) {
-            throw ApiException.conflict("the queue has its maximum of " + MAX_ENTRY_COUNT + " rollouts; see 'koru rollout queue'");
+            throw ApiException.conflict(
+                    "the queue has its maximum of " + MAX_ENTRY_COUNT + " rollouts; see 'koru rollout queue'");
         }
         String actor = transaction.getOrigin().getActor();
         state.addQueue(added.toBuilder()

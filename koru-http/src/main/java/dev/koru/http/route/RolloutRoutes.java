@@ -11,8 +11,10 @@ final class RolloutRoutes {
         router.bind(RolloutEndpoints.PLAN_ROLLOUT, call -> rollouts.planRollout(call.request()));
         router.bind(RolloutEndpoints.START_ROLLOUT, call -> rollouts.startRollout(call.context(), call.request()));
         router.bindList(RolloutEndpoints.LIST_QUEUE, call -> rollouts.listQueue());
-        router.bindList(RolloutEndpoints.ENQUEUE_ROLLOUT, call -> rollouts.enqueueRollout(call.context(), call.request()));
-        router.bindList(RolloutEndpoints.DEQUEUE_ROLLOUT, call -> rollouts.dequeueRollout(call.context(), call.request()));
+        router.bindList(
+                RolloutEndpoints.ENQUEUE_ROLLOUT, call -> rollouts.enqueueRollout(call.context(), call.request()));
+        router.bindList(
+                RolloutEndpoints.DEQUEUE_ROLLOUT, call -> rollouts.dequeueRollout(call.context(), call.request()));
         router.bindList(RolloutEndpoints.LIST_ROLLOUTS, call -> rollouts.listRollouts(call.request()));
         router.bind(RolloutEndpoints.GET_SPEC, call -> rollouts.getSpec(call.name()));
         router.bind(

@@ -35,7 +35,11 @@ class ComponentBlameTest extends LargeFleetFixture {
         startFlood();
         assertThat(countRobotsOn(goodModel) + countRobotsOn(badModel)).isZero();
 
-        for (int minute = 0; minute < 30 && (countRobotsOn(goodModel) < fleet.listRobots().size() || listRollbacks().isEmpty()); minute++) {
+        for (int minute = 0;
+                minute < 30
+                        && (countRobotsOn(goodModel) < fleet.listRobots().size()
+                                || listRollbacks().isEmpty());
+                minute++) {
             simulation.runFor(Duration.ofMinutes(1));
         }
 

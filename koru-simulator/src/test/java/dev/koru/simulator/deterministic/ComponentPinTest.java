@@ -50,7 +50,9 @@ class ComponentPinTest {
     }
 
     private void pinRobot() {
-        fleet.client().mutate((api, context) -> api.pins().pinRobot(context, new PinRequest("robot-0", MODEL.getName(), 3600, null)));
+        fleet.client()
+                .mutate((api, context) ->
+                        api.pins().pinRobot(context, new PinRequest("robot-0", MODEL.getName(), 3600, null)));
     }
 
     private LiveRobot getFirstRobot(@Nullable String component) {

@@ -49,7 +49,9 @@ class RolloutQueueTest {
         client.mutate((api, context) -> api.models().recallModel(context, "model-2", new RecallRequest(null, false)));
 
         assertThat(replaceActiveRollout()).isEqualTo("model-3");
-        assertThat(listQueue()).singleElement().satisfies(entry -> assertThat(entry.failure()).contains("recalled"));
+        assertThat(listQueue())
+                .singleElement()
+                .satisfies(entry -> assertThat(entry.failure()).contains("recalled"));
         assertThat(client.readLog())
                 .filteredOn(decision -> decision.kind() == DecisionKind.PAGE)
                 .singleElement()
