@@ -47,8 +47,8 @@ const UNCONDITIONAL_ACTIONS = ["pause", "rollback"];
 let newestStatus;
 /** @type {{action: string, rolloutName: string} | undefined} */
 let dialogTarget;
-/** @type {Selector | null} */
-let tokenSelector = null;
+/** @type {Pick<TokenInfo, "role" | "selector" | "components"> | null} */
+let currentToken = null;
 /** @type {string[] | null} */
 let siteNames = null;
 /** @type {Decision[]} */
@@ -61,11 +61,26 @@ getElement("rollback-form").onsubmit = (event) => {
   openDialog(ROLLBACK, getInput("rollout-name").value.trim());
 };
 
-/** @param {Pick<TokenInfo, "role" | "selector"> | null} token null while it is unknown */
+/** @param {Pick<TokenInfo, "role" | "selector" | "components"> | null} token null while it is unknown */
 export function enableActions(token) {
   getElement("actions").hidden = token === null || token.role === "viewer";
-  getElement("rollback-form").hidden = token?.role === "viewer";
-  tokenSelector = token?.selector ?? null;
+  getElement("rollback-form").hidden = token?.role === "viewer" || token?.role === "approver";
+  currentToken = token;
+  if (token && newestStatus) {
+    renderActions(newestStatus);
+  }
+}
+
+/**
+ * @param {Action} action
+ * @param {RolloutStatus} rollout
+ */
+function isPermitted(action, rollout) {
+  const components = currentToken?.components ?? [];
+  return (
+    (currentToken?.role !== "approver" || action.name === "approve") &&
+    (components.length === 0 || components.includes(rollout.component ?? "main"))
+  );
 }
 
 /** Closes the dialog, and forgets the rollout of the previous view. */
@@ -117,6 +132,7 @@ export function showRollbackForm(rolloutName) {
 
 /** Offers the scopes of a rollback, and returns a function that reads the selected one. The first is the default. */
 function renderScopes() {
+  const tokenSelector = currentToken?.selector;
   /** @type {{label: string, selector?: Selector | null}[]} */
   const scopes = [
     ...(tokenSelector ? [{ label: "Those of this token", selector: tokenSelector }] : []),
@@ -150,7 +166,7 @@ export function renderActions(rollout) {
   newestStatus = rollout;
   for (const action of ACTIONS) {
     const button = getElement(action.name);
-    button.hidden = !action.isOffered(rollout);
+    button.hidden = !action.isOffered(rollout) || !isPermitted(action, rollout);
     button.onclick = () => openDialog(action, rollout.name, rollout);
   }
   if (dialogTarget?.rolloutName === rollout.name && UNCONDITIONAL_ACTIONS.includes(dialogTarget.action)) {

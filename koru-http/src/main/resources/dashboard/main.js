@@ -17,8 +17,8 @@ const PAGES = new Map([
   ["audit", openAuditPage],
 ]);
 
-/** The roles that may read the fleet and its rollouts. */
-const VIEWING_ROLES = ["viewer", "operator", "admin"];
+/** The roles that may read the rollouts. */
+const VIEWING_ROLES = ["viewer", "operator", "admin", "approver"];
 
 /** The elements that hold a session's data. They are empty in index.html. */
 const DATA_ELEMENTS = document.querySelectorAll("[id]:empty");
@@ -82,7 +82,7 @@ async function fetchIdentity(signal) {
   } catch (error) {
     if (isOutage(error) && !signal.aborted) {
       // The read needs a majority and a rollback does not. The controller that receives an action checks the role.
-      enableActions({ role: "operator", selector: null });
+      enableActions({ role: "operator", selector: null, components: [] });
     }
     throw error;
   }
@@ -94,6 +94,7 @@ function setIdentity(token) {
   setContent("identity", `${token.name} (${token.role})`);
   enableActions(token);
   getElement("audit-link").hidden = token.role !== "admin";
+  getElement("fleet-link").hidden = token.role === "approver";
   if (!VIEWING_ROLES.includes(token.role)) {
     openView();
   }
@@ -107,6 +108,7 @@ function endSession() {
   enableActions(null);
   setSiteNames(null);
   getElement("audit-link").hidden = true;
+  getElement("fleet-link").hidden = false;
   document.querySelectorAll("form").forEach((form) => form.reset());
   DATA_ELEMENTS.forEach((element) => element.replaceChildren());
 }

@@ -59,14 +59,29 @@ public final class StubNode implements AutoCloseable {
             tokens.put(
                     TokenSecrets.computeDigest(name),
                     new TokenInfo(
-                            name, role, Instant.EPOCH, "test", Instant.now().plus(Duration.ofDays(1)), false, null));
+                            name,
+                            role,
+                            Instant.EPOCH,
+                            "test",
+                            Instant.now().plus(Duration.ofDays(1)),
+                            false,
+                            null,
+                            List.of()));
         }
         tokens.put(
                 TokenSecrets.computeDigest(REVOKED_TOKEN),
-                new TokenInfo("old", Role.ADMIN, Instant.EPOCH, "test", null, true, null));
+                new TokenInfo("old", Role.ADMIN, Instant.EPOCH, "test", null, true, null, List.of()));
         tokens.put(
                 TokenSecrets.computeDigest(EXPIRED_TOKEN),
-                new TokenInfo("expired", Role.ADMIN, Instant.EPOCH, "test", Instant.EPOCH.plusSeconds(1), false, null));
+                new TokenInfo(
+                        "expired",
+                        Role.ADMIN,
+                        Instant.EPOCH,
+                        "test",
+                        Instant.EPOCH.plusSeconds(1),
+                        false,
+                        null,
+                        List.of()));
         setAnswer("AccessApi.findToken", arguments -> Optional.ofNullable(tokens.get((String) arguments[0])));
         setAnswer("AccessApi.confirmToken", arguments -> tokens.get(TokenSecrets.computeDigest((String) arguments[0])));
         setAnswer("MetricApi.listCustomDefinitions", arguments -> List.of());

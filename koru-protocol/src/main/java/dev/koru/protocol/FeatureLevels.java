@@ -80,6 +80,11 @@ public final class FeatureLevels {
         return getCommittedLevel(settings) >= SEVENTH;
     }
 
+    /** Returns whether a token can have the role approver, or be limited to components. */
+    public static boolean supportsTeamTokens(ClusterSettings settings) {
+        return getCommittedLevel(settings) >= SEVENTH;
+    }
+
     /** Returns whether a site cache can have a key, with which it holds the robots of its site. */
     public static boolean supportsSiteNodes(ClusterSettings settings) {
         return getCommittedLevel(settings) >= SEVENTH;

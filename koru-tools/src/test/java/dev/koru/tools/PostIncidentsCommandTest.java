@@ -25,6 +25,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -67,7 +68,8 @@ class PostIncidentsCommandTest {
         server.createContext(
                 AccessEndpoints.GET_IDENTITY.path(),
                 exchange -> sendResponse(
-                        exchange, new TokenInfo("test", Role.OPERATOR, Instant.EPOCH, "test", null, false, null)));
+                        exchange,
+                        new TokenInfo("test", Role.OPERATOR, Instant.EPOCH, "test", null, false, null, List.of())));
         bindResponses(ReportEndpoints.PREVIEW_INCIDENTS, previewResponses);
         bindResponses(ReportEndpoints.POST_INCIDENTS, postResponses);
         server.start();

@@ -13,7 +13,14 @@ public enum Role {
     /** Reads the audit log and nothing else. */
     AUDITOR,
     /** Downloads backups and nothing else. */
-    BACKUP;
+    BACKUP,
+    /** Approves stages, and reads the rollouts and their evidence. */
+    APPROVER;
+
+    /** Returns whether the role can be limited to components. */
+    public boolean supportsComponents() {
+        return this == OPERATOR || this == APPROVER;
+    }
 
     public boolean includes(Role required) {
         return this == required || this == ADMIN || (this == OPERATOR && required == VIEWER);

@@ -2,6 +2,7 @@ package dev.koru.api.access;
 
 import dev.koru.api.fleet.Selector;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param expiresAt absent if the token does not expire
  * @param revoked whether an admin has revoked the token
  * @param selector the cohorts that the token may change; all if absent
+ * @param components the components that the token may change; all if empty
  */
 public record TokenInfo(
         String name,
@@ -20,7 +22,8 @@ public record TokenInfo(
         String createdBy,
         @Nullable Instant expiresAt,
         boolean revoked,
-        @Nullable Selector selector) {
+        @Nullable Selector selector,
+        List<String> components) {
     public boolean isValidAt(Instant time) {
         return !revoked && (expiresAt == null || time.isBefore(expiresAt));
     }

@@ -126,7 +126,10 @@ public record Endpoint<Q, R>(
 
     /** Returns whether a token with {@code tokenRole} may call this endpoint. Every token may describe itself. */
     public boolean admitsRole(Role tokenRole) {
-        return role == null || tokenRole.includes(role) || equals(AccessEndpoints.GET_IDENTITY);
+        return role == null
+                || tokenRole.includes(role)
+                || equals(AccessEndpoints.GET_IDENTITY)
+                || (tokenRole == Role.APPROVER && ApproverEndpoints.ALL.contains(this));
     }
 
     public boolean hasNameParameter() {

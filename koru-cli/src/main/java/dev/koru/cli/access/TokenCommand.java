@@ -13,6 +13,8 @@ import dev.koru.cli.common.SelectorOptions;
 import dev.koru.cli.common.TextTable;
 import java.io.IOException;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,7 +36,7 @@ public final class TokenCommand {
                 names = "--role",
                 paramLabel = "ROLE",
                 required = true,
-                description = "viewer, operator, admin, enroller, auditor or backup.")
+                description = "viewer, operator, approver, admin, enroller, auditor or backup.")
         Role role;
 
         @Option(
@@ -43,6 +45,13 @@ public final class TokenCommand {
                 description = "Expire after N days (default: 30 for an enroller, otherwise no expiry).")
         @Nullable
         Integer validDays;
+
+        @Option(
+                names = "--component",
+                paramLabel = "NAME",
+                split = ",",
+                description = "Limit an operator or approver to this component. Repeatable.")
+        List<String> components = new ArrayList<>();
 
         @Mixin
         SecretFileOption secretFile;
@@ -67,7 +76,8 @@ public final class TokenCommand {
                                             .readCreationTime()
                                             .truncatedTo(ChronoUnit.SECONDS)
                                             .plus(validDays, ChronoUnit.DAYS),
-                            selector.findSelector().orElse(null)));
+                            selector.findSelector().orElse(null),
+                            components));
             output.printResult(
                     created, token -> "Created token " + token.name() + "; its secret is in " + secretFile.getFile());
         }
@@ -86,7 +96,10 @@ public final class TokenCommand {
                     .addColumn("REVOKED", TokenInfo::revoked)
                     .addColumn(
                             "LIMITED TO",
-                            token -> token.selector() == null ? null : SelectorOptions.listValues(token.selector()));
+                            token -> token.selector() == null ? null : SelectorOptions.listValues(token.selector()))
+                    .addColumn(
+                            "COMPONENTS",
+                            token -> token.components().isEmpty() ? null : String.join(",", token.components()));
             output.printResult(client.call(AccessEndpoints.LIST_TOKENS), table::formatItems);
         }
     }

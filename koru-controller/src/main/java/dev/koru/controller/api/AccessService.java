@@ -2,6 +2,7 @@ package dev.koru.controller.api;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.MutationContext;
+import dev.koru.api.Validation;
 import dev.koru.api.access.AccessApi;
 import dev.koru.api.access.AuditEntry;
 import dev.koru.api.access.AuditQuery;
@@ -17,6 +18,8 @@ import dev.koru.controller.replica.TokenCache;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.StoredDocuments;
 import dev.koru.controller.state.TrustControl;
+import dev.koru.protocol.Components;
+import dev.koru.protocol.FeatureLevels;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -72,14 +75,14 @@ public final class AccessService implements AccessApi {
             StoredDocuments.writeDocument(selector, token.getSelectorBuilder());
             detail += ", selector " + StoredDocuments.formatAuditDetail(selector);
         }
+        if (!request.components().isEmpty()) {
+            token.addAllComponents(request.components());
+            detail += ", components " + request.components();
+        }
         Command.Builder command = requests.createCommand(context, "token.create", request.name(), detail)
                 .setCreateToken(token);
-        // Selecting refuses a value that no cohort has, which is most likely misspelled.
-        CompletableFuture<ControllerState> saved = selector == null
-                ? requests.saveCommand(command)
-                : requests.readState()
-                        .thenApply(state -> Cohorts.selectCohorts(state.getInventory(), selector))
-                        .thenCompose(cohortIds -> requests.saveCommand(command));
+        CompletableFuture<ControllerState> saved =
+                requests.checkAndSave(command, state -> checkRequest(state, request));
         // The audit record omits the digest, so the idempotency check cannot tell requests apart by it.
         return saved.thenApply(state -> selectTokens(
                         state.getTokensList(),
@@ -112,6 +115,28 @@ public final class AccessService implements AccessApi {
         return requests.readState().thenApply(state -> new AuditReader(state).listEntries(query));
     }
 
+    private static void checkRequest(ControllerState state, TokenRequest request) {
+        if ((request.role() == Role.APPROVER || !request.components().isEmpty())
+                && !FeatureLevels.supportsTeamTokens(state.getSettings())) {
+            throw ApiException.conflict(
+                    "the role approver and a token with components need feature level 7; upgrade every node first");
+        }
+        checkComponentNames(request.components());
+        Selector selector = request.selector();
+        if (selector != null) {
+            // Selecting refuses a value that no cohort has, which is most likely misspelled.
+            Cohorts.selectCohorts(state.getInventory(), selector);
+        }
+    }
+
+    /** A component need not exist yet, because its team registers the first model. */
+    private static void checkComponentNames(List<String> components) {
+        Validation.requireRange("the number of components", components.size(), 0, Components.MAX_COUNT);
+        components.forEach(component -> Validation.require(
+                Components.isValidName(component),
+                "a component must have " + Components.NAME_RULE + ", but is " + Validation.quote(component)));
+    }
+
     private static Stream<TokenInfo> selectTokens(List<TokenRecord> tokens, Predicate<TokenRecord> filter) {
         return tokens.stream()
                 .filter(filter)
@@ -122,8 +147,7 @@ public final class AccessService implements AccessApi {
                         token.getOrigin().getActor(),
                         token.hasExpiryEpochMillis() ? Instant.ofEpochMilli(token.getExpiryEpochMillis()) : null,
                         token.getRevoked(),
-                        token.hasSelector()
-                                ? StoredDocuments.readDocument(token.getSelector(), Selector.class)
-                                : null));
+                        token.hasSelector() ? StoredDocuments.readDocument(token.getSelector(), Selector.class) : null,
+                        token.getComponentsList()));
     }
 }

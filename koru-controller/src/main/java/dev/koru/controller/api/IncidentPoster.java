@@ -98,7 +98,7 @@ record IncidentPoster(RequestExecutor requests, PartitionCaller partitions, Cont
                         }
                     }
                     // Incidents can roll a model back.
-                    Policies.checkScope(state, actor, affectedCohortIds);
+                    Policies.checkIncidents(state, actor, affectedCohortIds);
                     return uncounted;
                 });
     }

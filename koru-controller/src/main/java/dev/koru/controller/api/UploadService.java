@@ -160,7 +160,10 @@ public final class UploadService implements UploadApi {
             if (matches.isEmpty()) {
                 throw ApiException.notFound("no upload of model " + Validation.quote(model) + " is pending");
             }
-            requireUpgrade(requests.getReplica().getState(), "an upload can be cancelled");
+            ControllerState state = requests.getReplica().getState();
+            requireUpgrade(state, "an upload can be cancelled");
+            matches.forEach(upload -> Models.findKeptModel(state, upload.digest())
+                    .ifPresent(manifest -> Policies.checkComponent(state, context.actor(), manifest)));
             matches.forEach(upload -> tracker.abandonUpload(upload.digest()));
             return matches;
         });

@@ -45,6 +45,7 @@ public final class Policies {
         ControllerState state = ComponentStates.selectByCommand(clusterState, command);
         try {
             AccessControl.findToken(state, command.getOrigin().getActor()).ifPresent(token -> {
+                ComponentScope.checkCommand(state, token, command);
                 TokenScope.checkCommand(state, token, command);
                 findIntroducedModel(state, command).ifPresent(model -> SigningKeys.checkSigner(state, model));
                 if (RESTRICTED_COMMANDS.contains(command.getBodyCase())) {
@@ -59,15 +60,25 @@ public final class Policies {
         }
     }
 
-    /** Throws {@link ApiException} unless the selector of {@code actor}, if it has one, covers {@code cohortIds}. */
-    public static void checkScope(ControllerState state, String actor, BitSet cohortIds) {
-        AccessControl.findToken(state, actor).ifPresent(token -> TokenScope.checkCohorts(state, token, cohortIds, ""));
+    /** Throws {@link ApiException} unless {@code actor} may post incidents in {@code cohortIds}. They count in every component. */
+    public static void checkIncidents(ControllerState state, String actor, BitSet cohortIds) {
+        AccessControl.findToken(state, actor).ifPresent(token -> {
+            ComponentScope.checkUnlimited(token, "an incident");
+            TokenScope.checkCohorts(state, token, cohortIds, "");
+        });
+    }
+
+    /** Throws {@link ApiException} if {@code actor} is limited to other components than that of {@code model}. */
+    public static void checkComponent(ControllerState state, String actor, ModelManifest model) {
+        AccessControl.findToken(state, actor).ifPresent(token -> ComponentScope.checkModel(token, model));
     }
 
     /** Throws {@link ApiException} if {@code actor} may not issue the import that leads from {@code before} to {@code after}. */
     public static void checkImport(ControllerState before, ControllerState after, String actor) {
-        AccessControl.findToken(before, actor)
-                .ifPresent(token -> new RolloutRules(getPolicy(before), token).checkImport(before, after));
+        AccessControl.findToken(before, actor).ifPresent(token -> {
+            ComponentScope.checkUnlimited(token, "a change of the inventory");
+            new RolloutRules(getPolicy(before), token).checkImport(before, after);
+        });
     }
 
     /** Returns a note for each rule that would keep an operator without special permissions from starting {@code rollout}. */

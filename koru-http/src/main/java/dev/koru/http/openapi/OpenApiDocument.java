@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.koru.api.ErrorResponse;
+import dev.koru.api.access.Role;
 import dev.koru.api.endpoint.ApiHeaders;
 import dev.koru.api.endpoint.Endpoint;
 import dev.koru.api.json.Json;
@@ -56,6 +57,9 @@ public final class OpenApiDocument {
         ArrayNode security = operation.put("summary", endpoint.summary()).putArray("security");
         if (endpoint.role() != null) {
             security.addObject().putArray(SECURITY_SCHEME).add(Json.formatEnum(endpoint.role()));
+            if (endpoint.admitsRole(Role.APPROVER)) {
+                security.addObject().putArray(SECURITY_SCHEME).add(Json.formatEnum(Role.APPROVER));
+            }
         }
         describeParameters(operation.putArray("parameters"), endpoint);
         if (!kind.isRead()) {

@@ -38,9 +38,11 @@ public record Authorizer(AccessApi access) {
     }
 
     static void requireRole(TokenInfo token, Endpoint<?, ?> endpoint) {
-        if (token.selector() != null && endpoint.kind() == Endpoint.Kind.CSV_UPLOAD) {
+        if ((token.selector() != null || !token.components().isEmpty())
+                && endpoint.kind() == Endpoint.Kind.CSV_UPLOAD) {
             // An import takes effect in several steps, so it is refused before the first.
-            throw ApiException.forbidden("token '" + token.name() + "' is limited by a selector, so it cannot import");
+            throw ApiException.forbidden("token '" + token.name() + "' is limited "
+                    + (token.selector() != null ? "by a selector" : "to components") + ", so it cannot import");
         }
         Role requiredRole = endpoint.role();
         if (requiredRole != null && !endpoint.admitsRole(token.role())) {
