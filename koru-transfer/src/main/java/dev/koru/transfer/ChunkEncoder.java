@@ -7,6 +7,7 @@ import dev.koru.protocol.wire.FileEncoding;
 import dev.koru.protocol.wire.ModelChunk;
 import dev.koru.protocol.wire.ModelChunkRequest;
 import dev.koru.transfer.codec.BlockCodec;
+import dev.koru.transfer.codec.BlockDecoder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,11 +20,6 @@ import org.slf4j.LoggerFactory;
 /** Converts between the chunks of a file and their smallest form on the wire, with the bases in a store. Methods block. */
 final class ChunkEncoder {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkEncoder.class);
-
-    @FunctionalInterface
-    private interface RangeReader {
-        ByteString readRange(long offset, int byteCount) throws IOException;
-    }
 
     private ChunkEncoder() {}
 
@@ -42,25 +38,21 @@ final class ChunkEncoder {
         return chunk.build();
     }
 
-    /** Returns the {@code byteCount} bytes of the file that {@code chunk} stands for. The base is not verified beforehand. */
-    static ByteString decodeChunk(ModelStore store, ModelChunk chunk, String baseDigest, int byteCount)
+    /**
+     * Returns the {@code byteCount} bytes of the file that {@code chunk} stands for, which are valid until the next use of
+     * {@code decoder}. The base is not verified beforehand.
+     */
+    static ByteString decodeChunk(BlockDecoder decoder, ModelStore store, ModelChunk chunk, String baseDigest, int byteCount)
             throws IOException {
         if (chunk.getEncoding() == FileEncoding.FILE_ENCODING_IDENTITY) {
             return chunk.getData();
         }
-        return UnsafeByteOperations.unsafeWrap(BlockCodec.decodeBlock(
-                chunk.getData().toByteArray(), byteCount, shift -> {
-                    if (baseDigest.isEmpty()) {
-                        throw new IOException("the chunk needs a base, but the request named none");
-                    }
-                    long baseBytes =
-                            store.findSize(baseDigest).orElseThrow(() -> new IOException("the base is missing"));
-                    return readPadded(
-                            (offset, count) -> store.readUnverified(baseDigest, offset, count),
-                            baseBytes,
-                            chunk.getOffset() + shift,
-                            byteCount);
-                }));
+        return UnsafeByteOperations.unsafeWrap(decoder.decodeBlock(chunk.getData(), byteCount, (shift, block) -> {
+            if (baseDigest.isEmpty()) {
+                throw new IOException("the chunk needs a base, but the request named none");
+            }
+            store.readUnverified(baseDigest, chunk.getOffset() + shift, block);
+        }));
     }
 
     /** The files are aligned at their starts and at their ends, so a header of another length costs nothing. */
@@ -74,8 +66,7 @@ final class ChunkEncoder {
                 for (long shift : LongStream.of(0, baseBytes.getAsLong() - sizeBytes)
                         .distinct()
                         .toArray()) {
-                    byte[] bytes = readPadded(
-                            (offset, count) -> store.readChunk(digest, offset, count),
+                    byte[] bytes = readPadded(store, digest,
                             baseBytes.getAsLong(),
                             request.getOffset() + shift,
                             byteCount);
@@ -89,13 +80,13 @@ final class ChunkEncoder {
     }
 
     /** The bytes outside the file are zeros. */
-    private static byte[] readPadded(RangeReader reader, long fileBytes, long offset, int byteCount)
+    private static byte[] readPadded(ModelStore store, String digest, long fileBytes, long offset, int byteCount)
             throws IOException {
         byte[] block = new byte[byteCount];
         if (offset > -byteCount && offset < fileBytes) {
             long start = Math.max(0, offset);
             long end = Math.min(fileBytes, offset + byteCount);
-            reader.readRange(start, (int) (end - start)).copyTo(block, (int) (start - offset));
+            store.readChunk(digest, start, (int) (end - start)).copyTo(block, (int) (start - offset));
         }
         return block;
     }

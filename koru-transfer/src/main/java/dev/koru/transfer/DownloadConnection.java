@@ -10,6 +10,7 @@ import dev.koru.runtime.ConnectionListener;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.runtime.PeerKind;
+import dev.koru.transfer.codec.BlockDecoder;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -56,9 +57,14 @@ final class DownloadConnection implements ConnectionListener<ModelChunk> {
     private final DeadlineTimer idleTimer;
     private final DeadlineTimer sendTimer;
     private final DownloadWindow window = new DownloadWindow();
+    private final ChunkBuffers buffers = new ChunkBuffers();
     private final TransferScheduler scheduler = new TransferScheduler();
     private final Map<FileDownload, Transfer> transfers = new LinkedHashMap<>();
     private final Queue<Request> unansweredRequests = new ArrayDeque<>();
+
+    /** Confined to the worker. */
+    private final BlockDecoder decoder = new BlockDecoder();
+
     private long progressMillis;
     private int maxRequestCount = 1;
 
@@ -123,7 +129,11 @@ final class DownloadConnection implements ConnectionListener<ModelChunk> {
         } else if (request.transfer().acceptResponse(request, chunk)) {
             progressMillis = getTimeMillis();
             FileDownload file = request.transfer().file;
-            window.recordLatency(request.byteCount(), latencyMillis, file.getLinkQueueMillis(), file.isBackground());
+            if (buffers.hasBacklog()) {
+                window.recordBacklog(request.byteCount());
+            } else {
+                window.recordLatency(request.byteCount(), latencyMillis, file.getLinkQueueMillis(), file.isBackground());
+            }
         } else {
             finishRequest(request);
         }
@@ -290,15 +300,19 @@ final class DownloadConnection implements ConnectionListener<ModelChunk> {
                 scheduler.removeFile(file);
             }
             long endOffset = receivedOffset;
+            ChunkBuffers.Lease lease = buffers.storeData(chunk.getData());
+            ModelChunk bufferedChunk = chunk.toBuilder().setData(lease.data()).build();
             BlockingCall.submit(
                     context.worker(),
                     context.eventLoop(),
-                    () -> writeChunk(request, chunk),
+                    () -> writeChunk(request, bufferedChunk),
                     result -> {
+                        lease.release().run();
                         onChunkWritten(result, endOffset);
                         finishRequest(request);
                     },
                     cause -> {
+                        lease.release().run();
                         if (open) {
                             file.onStoreFailure(cause);
                         }
@@ -318,7 +332,7 @@ final class DownloadConnection implements ConnectionListener<ModelChunk> {
             ByteString data;
             try {
                 data = ChunkEncoder.decodeChunk(
-                        context.store(), chunk, start.baseDigest(), countFileBytes(request, chunk));
+                        decoder, context.store(), chunk, start.baseDigest(), countFileBytes(request, chunk));
             } catch (IOException e) {
                 context.eventLoop().execute(() -> {
                     if (open) {

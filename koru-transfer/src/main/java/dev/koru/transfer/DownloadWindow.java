@@ -1,5 +1,7 @@
 package dev.koru.transfer;
 
+import java.util.SplittableRandom;
+
 /**
  * Limits the requested bytes of one connection that are not stored yet. The limit grows until chunks begin to queue, as in
  * LEDBAT (RFC 6817). That fills the link, and keeps its queue short for the directives and evidence that share it. A limit
@@ -9,20 +11,34 @@ final class DownloadWindow {
     private static final int MIN_CHUNK_BYTES = 2048;
     private static final int MIN_LIMIT_BYTES = 16;
     private static final int MAX_LIMIT_BYTES = 32 * ModelStore.CHUNK_BYTES;
+    private static final int MIN_BACKLOG_LIMIT_BYTES = 8 * ModelStore.CHUNK_BYTES;
     private static final int CHUNKS_PER_WINDOW = 8;
-    private static final long MAX_PAUSE_MILLIS = 4000;
+    private static final long MIN_LONG_PAUSE_MILLIS = 3000;
+    private static final long MAX_PAUSE_MILLIS = 7000;
     private static final long TARGET_QUEUE_MILLIS = 100;
 
     /** Lower than the other target, so that a background download yields to any other one on the link. */
     private static final long BACKGROUND_TARGET_QUEUE_MILLIS = 40;
+
+    /** Background downloads alone keep the queue below this. */
+    private static final long BACKGROUND_MAX_QUEUE_MILLIS = 60;
 
     /** Raw reports may add this much to the link's queueing delay, which must not stop a download that a robot waits for. */
     private static final long REPORT_QUEUE_MILLIS = 300;
 
     private static final long IDLE_QUEUE_MILLIS = 25;
 
+    /** The share of the queue's error that one round trip corrects. */
+    private static final double GAIN = 0.7;
+
+    private static final double MIN_BACKGROUND_DECREASE = 0.15;
+
     private final DelayFilter delayFilter = new DelayFilter();
-    private int limitBytes = 2 * MIN_CHUNK_BYTES;
+    private double limitBytes = 2 * MIN_CHUNK_BYTES;
+
+    /** True until the queue first exceeds the target. */
+    private boolean starting = true;
+
     private int requestedBytes;
     private long minLatencyMillis = Long.MAX_VALUE;
     private long latencyMillis;
@@ -40,7 +56,7 @@ final class DownloadWindow {
     int getChunkBytes() {
         return Math.max(
                 MIN_CHUNK_BYTES,
-                Math.min(ModelStore.CHUNK_BYTES, Integer.highestOneBit(limitBytes / CHUNKS_PER_WINDOW)));
+                Math.min(ModelStore.CHUNK_BYTES, Integer.highestOneBit((int) limitBytes / CHUNKS_PER_WINDOW)));
     }
 
     void addRequest(int sizeBytes) {
@@ -50,14 +66,20 @@ final class DownloadWindow {
     void removeRequest(int sizeBytes, long nowMillis) {
         requestedBytes -= sizeBytes;
         if (limitBytes < sizeBytes) {
-            sendTimeMillis =
-                    nowMillis + Math.min(MAX_PAUSE_MILLIS, latencyMillis * (sizeBytes - limitBytes) / limitBytes);
+            // With equal pauses, a download would meet the same burst of other requests each time.
+            long maxPauseMillis = new SplittableRandom(nowMillis).nextLong(MIN_LONG_PAUSE_MILLIS, MAX_PAUSE_MILLIS);
+            sendTimeMillis = nowMillis + Math.min(maxPauseMillis, (long) (latencyMillis * (sizeBytes - limitBytes) / limitBytes));
         }
     }
 
+    /** Records a chunk that waits behind many others for the disk or the decoder. The link is not the bottleneck then. */
+    void recordBacklog(int sizeBytes) {
+        limitBytes = Math.max(Math.min(limitBytes, MIN_BACKLOG_LIMIT_BYTES), limitBytes - sizeBytes / 2);
+    }
+
     /**
-     * Records the round trip of a chunk. In one round trip the limit quadruples on an idle link, doubles or halves. A
-     * connection that opens behind a standing queue takes that for the link's latency, so {@code linkQueueMillis} counts too.
+     * Records the round trip of a chunk. A connection that opens behind a standing queue takes that for the link's latency, so
+     * {@code linkQueueMillis} counts too.
      */
     void recordLatency(int sizeBytes, long chunkLatencyMillis, long linkQueueMillis, boolean background) {
         latencyMillis = Math.max(0, chunkLatencyMillis);
@@ -65,12 +87,26 @@ final class DownloadWindow {
         long queueMillis = Math.max(
                 delayFilter.filterSample(latencyMillis - minLatencyMillis),
                 linkQueueMillis - (background ? 0 : REPORT_QUEUE_MILLIS));
-        int stepBytes = Math.min(sizeBytes, limitBytes);
-        if (queueMillis > (background ? BACKGROUND_TARGET_QUEUE_MILLIS : TARGET_QUEUE_MILLIS)) {
-            limitBytes -= stepBytes / 2;
-        } else {
-            limitBytes += (queueMillis < IDLE_QUEUE_MILLIS ? 3 : 1) * stepBytes;
+        long targetMillis = background ? BACKGROUND_TARGET_QUEUE_MILLIS : TARGET_QUEUE_MILLIS;
+        starting &= queueMillis <= targetMillis;
+        limitBytes += computeGrowth(queueMillis, targetMillis, background) * Math.min(sizeBytes, limitBytes);
+        // A canary that had paused for another one would then lose the link to the background downloads.
+        boolean mayPause = background || Math.max(queueMillis, linkQueueMillis) > REPORT_QUEUE_MILLIS;
+        limitBytes = Math.max(mayPause ? MIN_LIMIT_BYTES : MIN_CHUNK_BYTES, Math.min(MAX_LIMIT_BYTES, limitBytes));
+    }
+
+    /**
+     * Returns the relative change of the limit in one round trip. Near the target it is proportional to the error, because an
+     * oscillating queue lets background downloads grow whenever it empties. See journal/model-transfer.md.
+     */
+    private double computeGrowth(long queueMillis, long targetMillis, boolean background) {
+        if (starting) {
+            return background ? 0.5 : queueMillis < IDLE_QUEUE_MILLIS ? 3 : 1;
         }
-        limitBytes = Math.max(MIN_LIMIT_BYTES, Math.min(MAX_LIMIT_BYTES, limitBytes));
+        if (!background && queueMillis < BACKGROUND_MAX_QUEUE_MILLIS) {
+            return 1;
+        }
+        double growth = Math.max(-0.5, GAIN * (targetMillis - queueMillis) / (latencyMillis + targetMillis));
+        return background && growth < 0 ? Math.min(growth, -MIN_BACKGROUND_DECREASE) : growth;
     }
 }

@@ -40,8 +40,16 @@ final class FileVerifier {
             this.computesChecksums = computesChecksums;
         }
 
-        void hashCompleteChunks(DiskFile file) throws IOException {
-            hashUntil(file, file.getSize() / ModelStore.CHUNK_BYTES * ModelStore.CHUNK_BYTES);
+        /** {@code data} has just been written at {@code dataOffset}, which was the end of {@code file}. */
+        void hashAppendedBytes(DiskFile file, long dataOffset, ByteString data) throws IOException {
+            if (computesChecksums) {
+                hashUntil(file, file.getSize() / ModelStore.CHUNK_BYTES * ModelStore.CHUNK_BYTES);
+            } else if (offset == dataOffset) {
+                hasher.update(data.asReadOnlyByteBuffer());
+                offset += data.size();
+            } else {
+                hashUntil(file, file.getSize());
+            }
         }
 
         private void hashUntil(DiskFile file, long endOffset) throws IOException {

@@ -8,6 +8,7 @@ import dev.koru.runtime.DiskFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -127,12 +128,18 @@ public final class ModelStore {
         return readChunk(digest, offset, CHUNK_BYTES);
     }
 
-    /** Returns {@code byteCount} bytes of a stored file, which may be damaged. */
-    ByteString readUnverified(String digest, long offset, int byteCount) throws IOException {
+    /** Fills {@code target} from a stored file, which may be damaged. The bytes outside the file are zeros. */
+    void readUnverified(String digest, long offset, byte[] target) throws IOException {
         try (DiskFile file = openModel(digest)) {
-            byte[] data = new byte[byteCount];
-            file.read(offset, ByteBuffer.wrap(data));
-            return UnsafeByteOperations.unsafeWrap(data);
+            long fileBytes = file.getSize();
+            if (offset < 0 || offset > fileBytes - target.length) {
+                Arrays.fill(target, (byte) 0);
+            }
+            if (offset > -target.length && offset < fileBytes) {
+                long start = Math.max(0, offset);
+                long end = Math.min(fileBytes, offset + target.length);
+                file.read(start, ByteBuffer.wrap(target, (int) (start - offset), (int) (end - start)));
+            }
         }
     }
 
@@ -278,7 +285,8 @@ public final class ModelStore {
     public boolean writeChunk(String digest, long sizeBytes, long offset, ByteString data) throws IOException {
         String name = checkDigest(digest) + DOWNLOAD_SUFFIX;
         synchronized (getLock(digest)) {
-            if (containsReadable(digest)) {
+            // The check of an absent file costs an exception.
+            if (!scansByName.containsKey(name) && containsReadable(digest)) {
                 return true;
             }
             long downloadBytes = getDownloadSize(digest);
@@ -289,7 +297,7 @@ public final class ModelStore {
             ByteString newData = data.substring((int) Math.min(data.size(), downloadBytes - offset));
             updateOrDelete(name, file -> {
                 appendContent(file, newData.asReadOnlyByteBuffer());
-                scansByName.computeIfAbsent(name, key -> verifier.createScan()).hashCompleteChunks(file);
+                scansByName.computeIfAbsent(name, key -> verifier.createScan()).hashAppendedBytes(file, downloadBytes, newData);
             });
             if (offset + data.size() >= sizeBytes) {
                 commitFile(name, digest);

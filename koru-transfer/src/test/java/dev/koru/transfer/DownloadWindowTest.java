@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DownloadWindowTest {
@@ -33,6 +34,23 @@ class DownloadWindowTest {
         }
 
         assertThat(window.getSendTimeMillis()).isGreaterThan(1000);
+    }
+
+    /** The canaries' own bytes need 40 s. */
+    @ParameterizedTest
+    @CsvSource({"50, 80, 5, 130, 0", "50, 80, 5, 130, 20000", "10, 200, 12, 120, 0", "500, 30, 20, 500, 0", "2, 100, 2, 20, 0"})
+    void canariesComeFirstAndTheOthersThenFillTheLink(
+            int megabitsPerSecond, int roundTripMillis, int canaryCount, int otherCount, int canaryDelayMillis) {
+        for (int seed = 0; seed < 5; seed++) {
+            SharedLink link = new SharedLink(megabitsPerSecond, roundTripMillis, seed);
+            link.addDownloads(otherCount, Long.MAX_VALUE, true);
+            link.runFor(canaryDelayMillis);
+            link.addDownloads(canaryCount, megabitsPerSecond * 5_000_000L / canaryCount, false);
+
+            assertThat(link.runCanaries()).isLessThan(1.3);
+            assertThat(link.runFor(60_000)).isGreaterThan(0.9);
+            assertThat(link.getMaxQueueMillis()).isLessThan(1000);
+        }
     }
 
     private void recordChunk(int delayMillis) {

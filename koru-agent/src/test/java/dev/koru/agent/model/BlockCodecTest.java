@@ -3,9 +3,13 @@ package dev.koru.agent.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.koru.testkit.TestWeights;
 import dev.koru.transfer.codec.BlockCodec;
+import dev.koru.transfer.codec.BlockDecoder;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -13,11 +17,13 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BlockCodecTest {
     private static final int WEIGHT_COUNT = 20_000;
 
     private final Random random = new Random(11);
+    private final BlockDecoder decoder = new BlockDecoder();
 
     @ParameterizedTest
     @CsvSource({
@@ -39,7 +45,7 @@ class BlockCodecTest {
         byte[] encoded = encodeBlock(block, base).orElseThrow();
 
         assertThat((double) encoded.length / block.length).isLessThan(maxRatio);
-        assertThat(BlockCodec.decodeBlock(encoded, block.length, shift -> base)).isEqualTo(block);
+        assertThat(decodeBlock(encoded, base)).isEqualTo(block);
     }
 
     @Test
@@ -49,7 +55,7 @@ class BlockCodecTest {
         byte[] encoded = encodeBlock(block, createRandomBytes(block.length)).orElseThrow();
 
         assertThat((double) encoded.length / block.length).isLessThan(0.72);
-        assertThat(BlockCodec.decodeBlock(encoded, block.length, shift -> {
+        assertThat(decoder.decodeBlock(ByteString.copyFrom(encoded), block.length, (shift, target) -> {
                     throw new AssertionError("the base was read");
                 }))
                 .isEqualTo(block);
@@ -75,9 +81,46 @@ class BlockCodecTest {
                         (byte) (random.nextBoolean() ? 0xff : random.nextInt());
             }
 
-            assertThat(BlockCodec.decodeBlock(encodeBlock(block, base).orElseThrow(), length, shift -> base))
+            assertThat(decodeBlock(encodeBlock(block, base).orElseThrow(), base))
                     .isEqualTo(block);
         }
+    }
+
+    /** Updates of one value select the grids of bf16 and fp16 at many scales. Every pattern occurs as a base. */
+    @ParameterizedTest
+    @ValueSource(ints = {7, 10})
+    void everyPatternOf16BitsSurvivesAtAnyScale(int fractionBits) throws IOException {
+        ByteBuffer base = ByteBuffer.allocate(Short.BYTES << 17).order(ByteOrder.LITTLE_ENDIAN);
+        ByteBuffer block = ByteBuffer.allocate(base.capacity()).order(ByteOrder.LITTLE_ENDIAN);
+        for (int exponent = 0; exponent < 1 << (15 - fractionBits); exponent += 7) {
+            for (int index = 0; index < 1 << 17; index++) {
+                int distance = random.nextInt(4);
+                int bits = index % 2 == 0 ? index / 2 : ((exponent - distance) << fractionBits) + random.nextInt(1 << fractionBits);
+                int change = index % 2 == 0 ? random.nextInt(3) - 1 : (int) (random.nextGaussian() * (4 << distance));
+                base.putShort(Short.BYTES * index, (short) bits);
+                block.putShort(Short.BYTES * index, (short) (bits + change));
+            }
+
+            assertThat(decodeBlock(encodeBlock(block.array(), base.array()).orElseThrow(), base.array()))
+                    .isEqualTo(block.array());
+        }
+    }
+
+    @Test
+    void prunedWeightsCostLittle() throws IOException {
+        byte[] base = createWeights("bf16", 0, 0);
+        byte[] block = createWeights("bf16", 0.02, 0);
+        for (int offset = 0; offset < block.length; offset += Short.BYTES) {
+            if (random.nextBoolean()) {
+                Arrays.fill(base, offset, offset + Short.BYTES, (byte) 0);
+                Arrays.fill(block, offset, offset + Short.BYTES, (byte) 0);
+            }
+        }
+
+        byte[] encoded = encodeBlock(block, base).orElseThrow();
+
+        assertThat((double) encoded.length / block.length).isLessThan(0.22);
+        assertThat(decodeBlock(encoded, base)).isEqualTo(block);
     }
 
     @Test
@@ -91,9 +134,9 @@ class BlockCodecTest {
             altered[index] ^= (byte) (1 + random.nextInt(255));
             for (byte[] input : List.of(altered, Arrays.copyOf(encoded, index))) {
                 try {
-                    assertThat(BlockCodec.decodeBlock(input, block.length, shift -> base))
+                    assertThat(decodeBlock(input, base))
                             .isEqualTo(block);
-                } catch (BlockCodec.DecodingException e) {
+                } catch (BlockDecoder.DecodingException e) {
                     refusalCount++;
                 }
             }
@@ -101,8 +144,13 @@ class BlockCodecTest {
 
         assertThat(refusalCount).isGreaterThan(encoded.length);
         base[100] ^= 1;
-        assertThatThrownBy(() -> BlockCodec.decodeBlock(encoded, block.length, shift -> base))
-                .isInstanceOf(BlockCodec.DecodingException.class);
+        assertThatThrownBy(() -> decodeBlock(encoded, base))
+                .isInstanceOf(BlockDecoder.DecodingException.class);
+    }
+
+    private byte[] decodeBlock(byte[] encoded, byte[] base) throws IOException {
+        return decoder.decodeBlock(
+                ByteString.copyFrom(encoded), base.length, (shift, block) -> System.arraycopy(base, 0, block, 0, base.length));
     }
 
     private static Optional<byte[]> encodeBlock(byte[] block, byte[] base) {

@@ -2,7 +2,6 @@ package dev.koru.transfer.codec;
 
 import com.github.luben.zstd.util.Native;
 import dev.koru.runtime.Checksums;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,8 +18,9 @@ public final class BlockCodec {
     /** A smaller block gains too little. */
     public static final int MIN_BLOCK_BYTES = 1024;
 
-    private static final int HEADER_BYTES = Byte.BYTES + Long.BYTES + Integer.BYTES;
-    private static final int IDENTICAL_ID = 0;
+    static final int HEADER_BYTES = Byte.BYTES + Long.BYTES + Integer.BYTES;
+    static final int IDENTICAL_ID = 0;
+
     private static final int SAMPLE_PIECE_COUNT = 8;
     private static final int SAMPLE_PIECE_BYTES = 256;
     private static final double MAX_ESTIMATED_RATIO = 0.96;
@@ -34,31 +34,18 @@ public final class BlockCodec {
             new BytePlanes(2),
             new BytePlanes(4),
             new ByteDelta(),
-            new FloatDelta(2, 0),
-            new FloatDelta(2, 1),
-            new FloatDelta(4, 0),
-            new FloatDelta(4, 1),
-            new FloatDelta(4, 2),
-            new FloatDelta(4, 3));
+            new FloatDelta(FloatGrid.BF16, 0),
+            new FloatDelta(FloatGrid.BF16, 1),
+            new FloatDelta(FloatGrid.FP16, 0),
+            new FloatDelta(FloatGrid.FP16, 1),
+            new FloatDelta(FloatGrid.FP32, 0),
+            new FloatDelta(FloatGrid.FP32, 1),
+            new FloatDelta(FloatGrid.FP32, 2),
+            new FloatDelta(FloatGrid.FP32, 3));
 
     /** The bytes of the base that begin {@code shift} after the block's offset, with the block's length. */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared, and a copy would cost as much as a delta.
     public record BaseBlock(long shift, byte[] bytes) {}
-
-    /** Reads the bytes of the base that begin {@code shift} after the block's offset. */
-    @FunctionalInterface
-    public interface BaseReader {
-        byte[] readBlock(long shift) throws IOException;
-    }
-
-    /** An encoded block is malformed, or its base differs from the encoder's. */
-    public static final class DecodingException extends IOException {
-        private static final long serialVersionUID = 1;
-
-        DecodingException(String message) {
-            super(message);
-        }
-    }
 
     /** Loads the native library at the first use, which needs a writable and executable temporary directory. */
     private static final class Library {
@@ -123,35 +110,8 @@ public final class BlockCodec {
                 : Optional.empty();
     }
 
-    /** {@code encoded} is untrusted. {@code baseReader} is called only if it needs a base. */
-    public static byte[] decodeBlock(byte[] encoded, int blockBytes, BaseReader baseReader) throws IOException {
-        if (encoded.length < HEADER_BYTES) {
-            throw new DecodingException("the block has only " + encoded.length + " bytes");
-        }
-        ByteBuffer input = ByteBuffer.wrap(encoded);
-        int formatId = input.get();
-        long shift = input.getLong();
-        int checksum = input.getInt();
-        byte[] block;
-        if (formatId == IDENTICAL_ID) {
-            block = baseReader.readBlock(shift);
-        } else {
-            BlockFormat format = FORMATS.stream()
-                    .filter(candidate -> candidate.getId() == formatId)
-                    .findFirst()
-                    .orElseThrow(() -> new DecodingException("the block has the unknown format " + formatId));
-            byte[] base = format.needsBase() ? baseReader.readBlock(shift) : NO_BASE;
-            block = new byte[blockBytes];
-            try {
-                format.decodeBlock(input, base, block);
-            } catch (RuntimeException e) {
-                throw new DecodingException("the block is malformed: " + e);
-            }
-        }
-        if (Checksums.computeChecksum(ByteBuffer.wrap(block)) != checksum) {
-            throw new DecodingException("the decoded block has the wrong checksum");
-        }
-        return block;
+    static Optional<BlockFormat> findFormat(int formatId) {
+        return FORMATS.stream().filter(format -> format.getId() == formatId).findFirst();
     }
 
     private static void writeHeader(ByteBuffer output, int formatId, long shift, byte[] block) {

@@ -1,6 +1,7 @@
 package dev.koru.transfer.codec;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
 import java.nio.ByteBuffer;
 
 /**
@@ -8,6 +9,9 @@ import java.nio.ByteBuffer;
  */
 sealed interface BlockFormat permits BytePlanes, ByteDelta, FloatDelta {
     int ZSTD_LEVEL = 1;
+
+    /** The largest value that zstd accepts for the length of its shortest match. */
+    int MAX_MIN_MATCH_BYTES = 7;
 
     /** Identifies the format in a block's header. */
     int getId();
@@ -19,35 +23,50 @@ sealed interface BlockFormat permits BytePlanes, ByteDelta, FloatDelta {
 
     void encodeBlock(byte[] block, byte[] base, ByteBuffer output);
 
-    /** Fills {@code block}. */
-    void decodeBlock(ByteBuffer input, byte[] base, byte[] block);
+    /**
+     * Fills {@code block}, which has the base's bytes if the format needs them.
+     *
+     * @param input begins at the start of its array, which has 8 more bytes after the limit
+     * @param symbols scratch space of at least the length of {@code block}
+     */
+    void decodeBlock(ByteBuffer input, byte[] symbols, byte[] block);
 
     /** Writes the length of a zstd frame, and the frame. */
     static void writeFrame(byte[] symbols, ByteBuffer output) {
+        try (ZstdCompressCtx compressor = new ZstdCompressCtx()) {
+            writeFrame(compressor, symbols, output);
+        }
+    }
+
+    /** Like {@link #writeFrame}, for symbols that repeat only in runs. Chance matches would be longer and slower than literals. */
+    static void writeNoiseFrame(byte[] symbols, ByteBuffer output) {
+        try (ZstdCompressCtx compressor = new ZstdCompressCtx()) {
+            writeFrame(compressor.setHashLog(Zstd.hashLogMin()).setMinMatch(MAX_MIN_MATCH_BYTES), symbols, output);
+        }
+    }
+
+    private static void writeFrame(ZstdCompressCtx compressor, byte[] symbols, ByteBuffer output) {
         int frameOffset = output.position() + Integer.BYTES;
-        int frameBytes = (int) Zstd.compressByteArray(
+        int frameBytes = compressor.setLevel(ZSTD_LEVEL).compressByteArray(
                 output.array(),
                 output.arrayOffset() + frameOffset,
                 output.limit() - frameOffset,
                 symbols,
                 0,
-                symbols.length,
-                ZSTD_LEVEL);
+                symbols.length);
         output.putInt(frameBytes).position(frameOffset + frameBytes);
     }
 
-    static byte[] readFrame(ByteBuffer input, int symbolCount) {
+    static void readFrame(ByteBuffer input, byte[] symbols, int symbolCount) {
         int frameBytes = input.getInt();
         int frameOffset = input.position();
         input.position(frameOffset + frameBytes);
-        byte[] symbols = new byte[symbolCount];
         if (frameBytes < 0
                 || Zstd.decompressByteArray(
                                 symbols, 0, symbolCount, input.array(), input.arrayOffset() + frameOffset, frameBytes)
                         != symbolCount) {
             throw new IllegalArgumentException("a frame does not have " + symbolCount + " symbols");
         }
-        return symbols;
     }
 
     /** Returns the order-0 entropy of all {@code symbols}, with the Miller-Madow correction for a small sample. */

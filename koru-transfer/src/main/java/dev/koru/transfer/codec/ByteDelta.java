@@ -25,10 +25,10 @@ record ByteDelta() implements BlockFormat {
     }
 
     @Override
-    public void decodeBlock(ByteBuffer input, byte[] base, byte[] block) {
-        byte[] differences = BlockFormat.readFrame(input, block.length);
+    public void decodeBlock(ByteBuffer input, byte[] symbols, byte[] block) {
+        BlockFormat.readFrame(input, symbols, block.length);
         for (int index = 0; index < block.length; index++) {
-            block[index] = (byte) (base[index] + differences[index]);
+            block[index] += symbols[index];
         }
     }
 

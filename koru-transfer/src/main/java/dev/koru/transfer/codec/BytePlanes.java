@@ -31,11 +31,12 @@ record BytePlanes(int width) implements BlockFormat {
     }
 
     @Override
-    public void decodeBlock(ByteBuffer input, byte[] base, byte[] block) {
+    public void decodeBlock(ByteBuffer input, byte[] symbols, byte[] block) {
         for (int planeIndex = 0; planeIndex < width; planeIndex++) {
-            byte[] plane = BlockFormat.readFrame(input, countSymbols(block, planeIndex));
-            for (int index = 0; index < plane.length; index++) {
-                block[planeIndex + index * width] = plane[index];
+            int symbolCount = countSymbols(block, planeIndex);
+            BlockFormat.readFrame(input, symbols, symbolCount);
+            for (int index = 0; index < symbolCount; index++) {
+                block[planeIndex + index * width] = symbols[index];
             }
         }
     }

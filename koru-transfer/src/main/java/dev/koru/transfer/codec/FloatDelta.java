@@ -4,40 +4,47 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.ShortBuffer;
 
 /**
- * Codes little-endian floats by the difference of their magnitudes from the base's, in units in the last place. An update of
- * one size is many such units for a small weight and few for a large one, so the base's exponent predicts the difference's
- * length. For each exponent, a number of low bits is written as they are. The rest of the difference and the change of the
- * sign form a symbol, and zstd compresses the symbols. See journal/model-deltas.md.
+ * Codes little-endian floats by their distance from the base's, in the cells of a {@link FloatGrid}. An update of one size is the
+ * same number of cells for all small weights, also across zero. zstd compresses the distances, and the low bits follow as they
+ * are. Each block subtracts a bias from the bit patterns, which scales the floats to the grid. See journal/model-deltas.md.
  *
- * @param width 2 for bf16 and fp16, and 4 for fp32
  * @param phase the number of bytes before the block's first float
  */
-record FloatDelta(int width, int phase) implements BlockFormat {
+record FloatDelta(FloatGrid grid, int phase) implements BlockFormat {
     private static final VarHandle SHORTS =
             MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final int EXPONENT_COUNT = 256;
 
-    /** The symbol of a float whose difference is too large. The float itself follows among the low bits. */
-    private static final int ESCAPE = 255;
+    /** A larger symbol is no distance. */
+    private static final int MAX_DISTANCE = 125;
 
-    private static final int MAX_QUOTIENT = 126;
+    /** The symbol of a float in a cell at zero that equals the base's, such as a pruned weight. It has no low bits. */
+    private static final int UNCHANGED = 126;
 
-    /** The mean of an exponent's quotients is between this and twice as much. */
-    private static final int MIN_MEAN_QUOTIENT = 4;
+    /** The symbol of a float whose distance is too large. The float itself follows among the low bits. */
+    private static final int ESCAPE = 127;
 
-    private static final int MIN_SAMPLED_COUNT = 32_768;
-    private static final int SAMPLE_STRIDE = 5;
+    /** Keeps every float, and every difference of two, within the normal range of a double. */
+    private static final int DOUBLE_EXPONENT_OFFSET = 64;
+
+    private static final int EXPONENT_RANGE = 512;
+    private static final int SLICE_FLOAT_COUNT = 2048;
+    private static final int SAMPLE_FLOAT_COUNT = 4096;
 
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    private record Streams(byte[] lowBitCounts, byte[] symbols, byte[] lowBits) {}
+    private record Streams(byte[] symbols, byte[] lowBits, int lowBitCount) {
+        double estimateBits() {
+            return BlockFormat.estimateSymbolBits(symbols) + lowBitCount;
+        }
+    }
 
     @Override
     public int getId() {
-        return 8 * width + phase;
+        return 16 * (grid.ordinal() + 1) + phase;
     }
 
     @Override
@@ -47,147 +54,188 @@ record FloatDelta(int width, int phase) implements BlockFormat {
 
     @Override
     public double estimateBits(byte[] block, byte[] base) {
-        Streams streams = allocateStreams(block);
-        int lowBitCount = splitDifferences(block, base, streams);
-        return BlockFormat.estimateSymbolBits(streams.symbols())
-                + lowBitCount
-                + 8.0 * (block.length - width * streams.symbols().length);
+        return splitFloats(toBias(estimateExponent(block, base, 1)), block, base, 1).estimateBits()
+                + 8.0 * (block.length - grid.width * countFloats(block));
     }
 
     @Override
     public void encodeBlock(byte[] block, byte[] base, ByteBuffer output) {
-        Streams streams = allocateStreams(block);
-        int lowBitCount = splitDifferences(block, base, streams);
+        int bias = chooseBias(block, base);
+        Streams streams = splitFloats(bias, block, base, 1);
         int start = Math.min(phase, block.length);
-        int end = start + width * streams.symbols().length;
-        output.put(block, 0, start).put(block, end, block.length - end);
-        BlockFormat.writeFrame(streams.lowBitCounts(), output);
-        BlockFormat.writeFrame(streams.symbols(), output);
-        output.put(streams.lowBits(), 0, (lowBitCount + 7) / 8);
+        int end = start + grid.width * streams.symbols().length;
+        output.put(block, 0, start).put(block, end, block.length - end).putInt(bias);
+        BlockFormat.writeNoiseFrame(streams.symbols(), output);
+        output.put(streams.lowBits(), 0, (streams.lowBitCount() + 7) / 8);
     }
 
     @Override
-    public void decodeBlock(ByteBuffer input, byte[] base, byte[] block) {
+    public void decodeBlock(ByteBuffer input, byte[] symbols, byte[] block) {
         int start = Math.min(phase, block.length);
-        int end = start + width * countFloats(block);
+        int end = start + grid.width * countFloats(block);
         input.get(block, 0, start).get(block, end, block.length - end);
-        byte[] lowBitCounts = BlockFormat.readFrame(input, EXPONENT_COUNT);
-        byte[] symbols = BlockFormat.readFrame(input, countFloats(block));
-        byte[] lowBits = new byte[input.remaining() + Long.BYTES];
-        input.get(lowBits, 0, input.remaining());
-        // A constant width lets the compiler make one loop for each.
-        if (width == 2) {
-            joinDifferences(2, phase, new Streams(lowBitCounts, symbols, lowBits), base, block);
-        } else {
-            joinDifferences(4, phase, new Streams(lowBitCounts, symbols, lowBits), base, block);
-        }
+        int bias = input.getInt();
+        BlockFormat.readFrame(input, symbols, countFloats(block));
+        int endBit = grid.width == 2
+                ? joinShorts(bias, symbols, input.array(), 8 * input.position(), block)
+                : joinInts(bias, symbols, input.array(), 8 * input.position(), block);
+        input.position((endBit + 7) / 8);
     }
 
-    private static void joinDifferences(int width, int phase, Streams streams, byte[] base, byte[] block) {
-        byte[] lowBitCounts = streams.lowBitCounts();
-        byte[] symbols = streams.symbols();
-        byte[] lowBits = streams.lowBits();
-        int bitPosition = 0;
-        for (int index = 0; index < symbols.length; index++) {
-            int baseBits = readFloat(width, base, phase + index * width);
-            int symbol = symbols[index] & 0xff;
-            int bits = (int) ((long) LONGS.get(lowBits, bitPosition >>> 3) >>> (bitPosition & 7));
-            if (symbol == ESCAPE) {
-                bitPosition += 8 * width;
-            } else {
-                int lowBitCount = lowBitCounts[getExponent(width, baseBits)];
-                int zigzag = ((symbol >>> 1) << lowBitCount) | (bits & ~(-1 << lowBitCount));
-                // The magnitude stays in its range, so the sum does not carry into the sign.
-                bits = (baseBits + ((zigzag >>> 1) ^ -(zigzag & 1))) ^ (symbol << (8 * width - 1));
-                bitPosition += lowBitCount;
-            }
-            writeFloat(width, block, phase + index * width, bits);
-        }
-    }
-
-    private Streams allocateStreams(byte[] block) {
-        return new Streams(new byte[EXPONENT_COUNT], new byte[countFloats(block)], new byte[block.length + Long.BYTES]);
-    }
-
-    /** Fills {@code streams}, and returns the number of their low bits. */
-    private int splitDifferences(byte[] block, byte[] base, Streams streams) {
-        if (width == 2) {
-            chooseLowBitCounts(2, phase, block, base, streams);
-            return splitDifferences(2, phase, block, base, streams);
-        }
-        chooseLowBitCounts(4, phase, block, base, streams);
-        return splitDifferences(4, phase, block, base, streams);
-    }
-
-    private static int splitDifferences(int width, int phase, byte[] block, byte[] base, Streams streams) {
-        byte[] lowBitCounts = streams.lowBitCounts();
-        byte[] symbols = streams.symbols();
-        byte[] lowBits = streams.lowBits();
-        int bitPosition = 0;
-        long pendingBits = 0;
-        for (int index = 0; index < symbols.length; index++) {
-            int baseBits = readFloat(width, base, phase + index * width);
-            int bits = readFloat(width, block, phase + index * width);
-            long zigzag = computeZigzag(width, bits, baseBits);
-            int lowBitCount = lowBitCounts[getExponent(width, baseBits)];
-            long quotient = zigzag >>> lowBitCount;
-            int symbol = ((int) quotient << 1) | ((bits ^ baseBits) >>> (8 * width - 1));
-            if (quotient > MAX_QUOTIENT) {
-                symbol = ESCAPE;
-                zigzag = bits;
-                lowBitCount = 8 * width;
-            }
-            symbols[index] = (byte) symbol;
-            pendingBits |= (zigzag & ~(-1L << lowBitCount)) << (bitPosition & 7);
-            LONGS.set(lowBits, bitPosition >>> 3, pendingBits);
-            pendingBits >>>= ((bitPosition & 7) + lowBitCount) & ~7;
-            bitPosition += lowBitCount;
+    /** Replaces the base's floats in {@code block}, and returns the position after the last low bit. */
+    private int joinShorts(int bias, byte[] symbols, byte[] lowBits, int firstBit, byte[] block) {
+        ShortBuffer floats = ByteBuffer.wrap(block)
+                .position(Math.min(phase, block.length))
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asShortBuffer();
+        // Two short loops over plain arrays keep their values in registers, which makes them twice as fast as one.
+        short[] slice = new short[SLICE_FLOAT_COUNT];
+        int[] entries = new int[SLICE_FLOAT_COUNT];
+        int bitPosition = firstBit;
+        for (int start = 0; start < floats.limit(); start += SLICE_FLOAT_COUNT) {
+            int floatCount = Math.min(SLICE_FLOAT_COUNT, floats.limit() - start);
+            floats.get(start, slice, 0, floatCount);
+            findEntries(bias, symbols, start, slice, entries, floatCount);
+            bitPosition = addLowBits(bias, entries, lowBits, bitPosition, slice, floatCount);
+            floats.put(start, slice, 0, floatCount);
         }
         return bitPosition;
     }
 
-    private static void chooseLowBitCounts(int width, int phase, byte[] block, byte[] base, Streams streams) {
-        long[] sums = new long[EXPONENT_COUNT];
-        int[] counts = new int[EXPONENT_COUNT];
-        int floatCount = streams.symbols().length;
-        int stride = floatCount < MIN_SAMPLED_COUNT ? 1 : SAMPLE_STRIDE;
-        for (int index = 0; index < floatCount; index += stride) {
-            int baseBits = readFloat(width, base, phase + index * width);
-            int exponent = getExponent(width, baseBits);
-            sums[exponent] += computeZigzag(width, readFloat(width, block, phase + index * width), baseBits);
-            counts[exponent]++;
-        }
-        for (int exponent = 0; exponent < EXPONENT_COUNT; exponent++) {
-            long divisor = sums[exponent] / Math.max(1, MIN_MEAN_QUOTIENT * counts[exponent]);
-            streams.lowBitCounts()[exponent] = (byte) Math.max(0, Long.SIZE - 1 - Long.numberOfLeadingZeros(divisor));
+    /** Fills {@code entries} as in {@link FloatGrid#getEntriesByCell}. */
+    private void findEntries(int bias, byte[] symbols, int start, short[] baseFloats, int[] entries, int floatCount) {
+        short[] cellsByBits = grid.getCellsByBits();
+        int[] entriesByCell = grid.getEntriesByCell();
+        for (int index = 0; index < floatCount; index++) {
+            int symbol = symbols[start + index];
+            int baseBits = baseFloats[index] - bias;
+            int entry = entriesByCell[(char) (cellsByBits[(char) baseBits] + symbol)];
+            if (symbol > MAX_DISTANCE) {
+                entry = symbol == ESCAPE ? (-bias << Byte.SIZE) | Short.SIZE : baseBits << Byte.SIZE;
+            }
+            entries[index] = entry;
         }
     }
 
-    /** Maps the differences 0, -1, 1, -2 of the magnitudes to 0, 1, 2, 3. */
-    private static long computeZigzag(int width, int bits, int baseBits) {
-        int magnitudeMask = ~(-1 << (8 * width - 1));
-        int difference = (bits & magnitudeMask) - (baseBits & magnitudeMask);
-        return ((difference << 1) ^ (difference >> 31)) & 0xffffffffL;
+    private static int addLowBits(int bias, int[] entries, byte[] lowBits, int firstBit, short[] floats, int floatCount) {
+        int bitPosition = firstBit;
+        for (int index = 0; index < floatCount; index++) {
+            int entry = entries[index];
+            int bits = (int) INTS.get(lowBits, bitPosition >>> 3) >>> (bitPosition & 7);
+            // A shift uses only the low bits of its distance.
+            floats[index] = (short) ((entry >> Byte.SIZE) + (bits & ~(-1 << entry)) + bias);
+            bitPosition += entry & 0xff;
+        }
+        return bitPosition;
     }
 
-    /** Returns the 8 bits after the sign. For fp16 those include 3 bits of the fraction. */
-    private static int getExponent(int width, int bits) {
-        return (bits >>> (8 * width - 9)) & 0xff;
+    /** Like {@link #joinShorts}. */
+    private int joinInts(int bias, byte[] symbols, byte[] lowBits, int firstBit, byte[] block) {
+        int floatCount = countFloats(block);
+        int bitPosition = firstBit;
+        for (int index = 0; index < floatCount; index++) {
+            int offset = phase + Integer.BYTES * index;
+            int bits = (int) ((long) LONGS.get(lowBits, bitPosition >>> 3) >>> (bitPosition & 7));
+            if (symbols[index] <= MAX_DISTANCE) {
+                int cell = grid.computeCell((int) INTS.get(block, offset) - bias) + symbols[index];
+                int lowBitCount = grid.computeLowBitCount(cell);
+                INTS.set(block, offset, grid.computeFirstBits(cell) + (bits & ~(-1 << lowBitCount)) + bias);
+                bitPosition += lowBitCount;
+            } else if (symbols[index] == ESCAPE) {
+                INTS.set(block, offset, bits);
+                bitPosition += Integer.SIZE;
+            }
+        }
+        return bitPosition;
+    }
+
+    /** Encodes every {@code stride}-th float. */
+    private Streams splitFloats(int bias, byte[] block, byte[] base, int stride) {
+        byte[] symbols = new byte[countFloats(block) / stride];
+        byte[] lowBits = new byte[symbols.length * grid.width + Long.BYTES];
+        int bitPosition = 0;
+        long pendingBits = 0;
+        for (int index = 0; index < symbols.length; index++) {
+            int offset = phase + index * stride * grid.width;
+            int baseBits = readFloat(base, offset);
+            int bits = readFloat(block, offset);
+            int cell = grid.getCell(bits - bias);
+            int symbol = cell - grid.getCell(baseBits - bias);
+            int lowBitCount = grid.getLowBitCount(cell);
+            if (symbol < -MAX_DISTANCE || symbol > MAX_DISTANCE) {
+                symbol = ESCAPE;
+                lowBitCount = 8 * grid.width;
+            } else if (lowBitCount > grid.fractionBits && bits == baseBits) {
+                symbol = UNCHANGED;
+                lowBitCount = 0;
+            } else {
+                bits -= bias;
+            }
+            symbols[index] = (byte) symbol;
+            pendingBits |= (bits & ~(-1L << lowBitCount)) << (bitPosition & 7);
+            LONGS.set(lowBits, bitPosition >>> 3, pendingBits);
+            pendingBits >>>= ((bitPosition & 7) + lowBitCount) & ~7;
+            bitPosition += lowBitCount;
+        }
+        return new Streams(symbols, lowBits, bitPosition);
+    }
+
+    /** Returns the bias, of those near the estimate, with which a sample needs the fewest bits. */
+    private int chooseBias(byte[] block, byte[] base) {
+        // An odd stride visits every column of a matrix.
+        int stride = (countFloats(block) / SAMPLE_FLOAT_COUNT) | 1;
+        int estimate = estimateExponent(block, base, stride);
+        int bestBias = 0;
+        double minBits = Double.POSITIVE_INFINITY;
+        for (int exponent : new int[] {0, estimate - 1, estimate, estimate + 1, estimate + 2}) {
+            double bits = splitFloats(toBias(exponent), block, base, stride).estimateBits();
+            if (bits < minBits) {
+                minBits = bits;
+                bestBias = toBias(exponent);
+            }
+        }
+        return bestBias;
+    }
+
+    /** Returns the bias that moves {@code exponent} to the grid exponent. */
+    private int toBias(int exponent) {
+        return (exponent - grid.gridExponent) << grid.fractionBits;
+    }
+
+    /**
+     * Returns the exponent at which the median change is two to four units in the last place. If few floats have changed, it
+     * returns 0, which spares the others their low bits.
+     */
+    private int estimateExponent(byte[] block, byte[] base, int stride) {
+        int sampleCount = countFloats(block) / stride;
+        int[] counts = new int[EXPONENT_RANGE];
+        for (int index = 0; index < sampleCount; index++) {
+            int offset = phase + index * stride * grid.width;
+            double change = toDouble(readFloat(block, offset)) - toDouble(readFloat(base, offset));
+            counts[Math.getExponent(change) - Math.getExponent(0.0)]++;
+        }
+        int changedCount = sampleCount - counts[0];
+        if (changedCount <= sampleCount / 8) {
+            return 0;
+        }
+        int median = 1;
+        for (int count = counts[median]; 2 * count < changedCount; count += counts[median]) {
+            median++;
+        }
+        return median - DOUBLE_EXPONENT_OFFSET + grid.fractionBits - 1;
+    }
+
+    /** Returns the multiple of a float whose biased exponent is the float's plus {@link #DOUBLE_EXPONENT_OFFSET}. */
+    private double toDouble(int bits) {
+        long magnitude = grid.getMagnitude(bits) + ((long) DOUBLE_EXPONENT_OFFSET << grid.fractionBits);
+        return Double.longBitsToDouble((bits & Long.MIN_VALUE) | (magnitude << (52 - grid.fractionBits)));
     }
 
     private int countFloats(byte[] block) {
-        return Math.max(0, block.length - phase) / width;
+        return Math.max(0, block.length - phase) / grid.width;
     }
 
-    private static int readFloat(int width, byte[] bytes, int offset) {
-        return width == 2 ? (short) SHORTS.get(bytes, offset) & 0xffff : (int) INTS.get(bytes, offset);
-    }
-
-    private static void writeFloat(int width, byte[] bytes, int offset, int bits) {
-        if (width == 2) {
-            SHORTS.set(bytes, offset, (short) bits);
-        } else {
-            INTS.set(bytes, offset, bits);
-        }
+    private int readFloat(byte[] bytes, int offset) {
+        return grid.width == 2 ? (short) SHORTS.get(bytes, offset) : (int) INTS.get(bytes, offset);
     }
 }
