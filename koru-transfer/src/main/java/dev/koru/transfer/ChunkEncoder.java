@@ -42,7 +42,8 @@ final class ChunkEncoder {
      * Returns the {@code byteCount} bytes of the file that {@code chunk} stands for, which are valid until the next use of
      * {@code decoder}. The base is not verified beforehand.
      */
-    static ByteString decodeChunk(BlockDecoder decoder, ModelStore store, ModelChunk chunk, String baseDigest, int byteCount)
+    static ByteString decodeChunk(
+            BlockDecoder decoder, ModelStore store, ModelChunk chunk, String baseDigest, int byteCount)
             throws IOException {
         if (chunk.getEncoding() == FileEncoding.FILE_ENCODING_IDENTITY) {
             return chunk.getData();
@@ -66,10 +67,8 @@ final class ChunkEncoder {
                 for (long shift : LongStream.of(0, baseBytes.getAsLong() - sizeBytes)
                         .distinct()
                         .toArray()) {
-                    byte[] bytes = readPadded(store, digest,
-                            baseBytes.getAsLong(),
-                            request.getOffset() + shift,
-                            byteCount);
+                    byte[] bytes =
+                            readPadded(store, digest, baseBytes.getAsLong(), request.getOffset() + shift, byteCount);
                     bases.add(new BlockCodec.BaseBlock(shift, bytes));
                 }
             }

@@ -132,7 +132,8 @@ final class DownloadConnection implements ConnectionListener<ModelChunk> {
             if (buffers.hasBacklog()) {
                 window.recordBacklog(request.byteCount());
             } else {
-                window.recordLatency(request.byteCount(), latencyMillis, file.getLinkQueueMillis(), file.isBackground());
+                window.recordLatency(
+                        request.byteCount(), latencyMillis, file.getLinkQueueMillis(), file.isBackground());
             }
         } else {
             finishRequest(request);

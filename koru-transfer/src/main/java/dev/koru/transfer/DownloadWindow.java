@@ -68,13 +68,14 @@ final class DownloadWindow {
         if (limitBytes < sizeBytes) {
             // With equal pauses, a download would meet the same burst of other requests each time.
             long maxPauseMillis = new SplittableRandom(nowMillis).nextLong(MIN_LONG_PAUSE_MILLIS, MAX_PAUSE_MILLIS);
-            sendTimeMillis = nowMillis + Math.min(maxPauseMillis, (long) (latencyMillis * (sizeBytes - limitBytes) / limitBytes));
+            sendTimeMillis = nowMillis
+                    + Math.min(maxPauseMillis, (long) (latencyMillis * (sizeBytes - limitBytes) / limitBytes));
         }
     }
 
     /** Records a chunk that waits behind many others for the disk or the decoder. The link is not the bottleneck then. */
     void recordBacklog(int sizeBytes) {
-        limitBytes = Math.max(Math.min(limitBytes, MIN_BACKLOG_LIMIT_BYTES), limitBytes - sizeBytes / 2);
+        limitBytes = Math.max(Math.min(limitBytes, MIN_BACKLOG_LIMIT_BYTES), limitBytes - sizeBytes / 2.0);
     }
 
     /**

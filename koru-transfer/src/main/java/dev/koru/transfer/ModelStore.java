@@ -297,7 +297,9 @@ public final class ModelStore {
             ByteString newData = data.substring((int) Math.min(data.size(), downloadBytes - offset));
             updateOrDelete(name, file -> {
                 appendContent(file, newData.asReadOnlyByteBuffer());
-                scansByName.computeIfAbsent(name, key -> verifier.createScan()).hashAppendedBytes(file, downloadBytes, newData);
+                scansByName
+                        .computeIfAbsent(name, key -> verifier.createScan())
+                        .hashAppendedBytes(file, downloadBytes, newData);
             });
             if (offset + data.size() >= sizeBytes) {
                 commitFile(name, digest);

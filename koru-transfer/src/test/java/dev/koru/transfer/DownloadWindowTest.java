@@ -38,7 +38,13 @@ class DownloadWindowTest {
 
     /** The canaries' own bytes need 40 s. */
     @ParameterizedTest
-    @CsvSource({"50, 80, 5, 130, 0", "50, 80, 5, 130, 20000", "10, 200, 12, 120, 0", "500, 30, 20, 500, 0", "2, 100, 2, 20, 0"})
+    @CsvSource({
+        "50, 80, 5, 130, 0",
+        "50, 80, 5, 130, 20000",
+        "10, 200, 12, 120, 0",
+        "500, 30, 20, 500, 0",
+        "2, 100, 2, 20, 0"
+    })
     void canariesComeFirstAndTheOthersThenFillTheLink(
             int megabitsPerSecond, int roundTripMillis, int canaryCount, int otherCount, int canaryDelayMillis) {
         for (int seed = 0; seed < 5; seed++) {

@@ -45,7 +45,8 @@ final class SharedLink {
     /** Returns the time until the canaries are complete, as a multiple of the time that their own bytes need. */
     double runCanaries() {
         double startMillis = nowMillis;
-        long canaryBytes = canaries.stream().mapToLong(canary -> canary.missingBytes).sum();
+        long canaryBytes =
+                canaries.stream().mapToLong(canary -> canary.missingBytes).sum();
         while (canaries.stream().anyMatch(canary -> canary.missingBytes > 0)) {
             runNextEvent();
         }
@@ -102,9 +103,12 @@ final class SharedLink {
         }
 
         void sendRequests() {
-            while (unrequestedBytes > 0 && !window.isFull() && requestCount < MAX_REQUEST_COUNT && nowMillis >= retryMillis) {
+            while (unrequestedBytes > 0
+                    && !window.isFull()
+                    && requestCount < MAX_REQUEST_COUNT
+                    && nowMillis >= retryMillis) {
                 if (nowMillis < window.getSendTimeMillis()) {
-                    pauseUntil(window.getSendTimeMillis());
+                    pauseUntil((double) window.getSendTimeMillis());
                     return;
                 }
                 int sizeBytes = (int) Math.min(unrequestedBytes, window.getChunkBytes());

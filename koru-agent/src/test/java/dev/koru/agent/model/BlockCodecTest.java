@@ -95,7 +95,9 @@ class BlockCodecTest {
         for (int exponent = 0; exponent < 1 << (15 - fractionBits); exponent += 7) {
             for (int index = 0; index < 1 << 17; index++) {
                 int distance = random.nextInt(4);
-                int bits = index % 2 == 0 ? index / 2 : ((exponent - distance) << fractionBits) + random.nextInt(1 << fractionBits);
+                int bits = index % 2 == 0
+                        ? index / 2
+                        : ((exponent - distance) << fractionBits) + random.nextInt(1 << fractionBits);
                 int change = index % 2 == 0 ? random.nextInt(3) - 1 : (int) (random.nextGaussian() * (4 << distance));
                 base.putShort(Short.BYTES * index, (short) bits);
                 block.putShort(Short.BYTES * index, (short) (bits + change));
@@ -134,8 +136,7 @@ class BlockCodecTest {
             altered[index] ^= (byte) (1 + random.nextInt(255));
             for (byte[] input : List.of(altered, Arrays.copyOf(encoded, index))) {
                 try {
-                    assertThat(decodeBlock(input, base))
-                            .isEqualTo(block);
+                    assertThat(decodeBlock(input, base)).isEqualTo(block);
                 } catch (BlockDecoder.DecodingException e) {
                     refusalCount++;
                 }
@@ -144,13 +145,14 @@ class BlockCodecTest {
 
         assertThat(refusalCount).isGreaterThan(encoded.length);
         base[100] ^= 1;
-        assertThatThrownBy(() -> decodeBlock(encoded, base))
-                .isInstanceOf(BlockDecoder.DecodingException.class);
+        assertThatThrownBy(() -> decodeBlock(encoded, base)).isInstanceOf(BlockDecoder.DecodingException.class);
     }
 
     private byte[] decodeBlock(byte[] encoded, byte[] base) throws IOException {
         return decoder.decodeBlock(
-                ByteString.copyFrom(encoded), base.length, (shift, block) -> System.arraycopy(base, 0, block, 0, base.length));
+                ByteString.copyFrom(encoded),
+                base.length,
+                (shift, block) -> System.arraycopy(base, 0, block, 0, base.length));
     }
 
     private static Optional<byte[]> encodeBlock(byte[] block, byte[] base) {

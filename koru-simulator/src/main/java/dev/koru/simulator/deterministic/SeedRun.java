@@ -4,6 +4,7 @@ import com.google.protobuf.TextFormat;
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.api.cluster.ClusterStatus;
+import dev.koru.api.model.PrefetchRequest;
 import dev.koru.api.report.ReportPage;
 import dev.koru.api.report.ReportQuery;
 import dev.koru.api.report.ReportTotals;
@@ -38,7 +39,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One seed: a safety phase with random commands under random faults, then a liveness phase, then the history check. A {@link StaleRevertRun} with the same seed follows, for every third seed a {@link RestoreRun}, for every fourth a {@link SiteOutageRun}, and for every fifth a {@link GateCountRun}. Every fourth seed repeats its own run and its restore with three components. Every eighth repeats its own run with {@link VirtualHolds}. */
+/** One seed: a safety phase with random commands under random faults, then a liveness phase, then the history check. A {@link StaleRevertRun} with the same seed follows, for every third seed a {@link RestoreRun}, for every fourth a {@link SiteOutageRun}, and for every fifth a {@link GateCountRun}. Every fourth seed repeats its own run and its restore with three components. Every eighth repeats its own run with {@link VirtualHolds}, and another eighth with {@link VirtualDownloads}. */
 public final class SeedRun {
     private static final Logger LOG = LoggerFactory.getLogger(SeedRun.class);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
@@ -47,6 +48,7 @@ public final class SeedRun {
     private static final int WATCH_SEED_INTERVAL = 5;
     private static final int REPLACEMENT_SEED_INTERVAL = 2;
     private static final int HOLD_SEED_INTERVAL = 8;
+    private static final int DOWNLOAD_SEED_INTERVAL = 8;
     private static final int REGION_SEED_INTERVAL = 3;
     private static final int RESTORE_SEED_INTERVAL = 3;
     private static final int GATE_COUNT_SEED_INTERVAL = 5;
@@ -73,6 +75,7 @@ public final class SeedRun {
     private final List<String> otherComponents;
     private Optional<VirtualRequirements> requirements = Optional.empty();
     private Optional<VirtualHolds> holds = Optional.empty();
+    private Optional<VirtualDownloads> downloads = Optional.empty();
 
     private SeedRun(long seed, List<String> otherComponents) throws IOException {
         this.seed = seed;
@@ -115,6 +118,9 @@ public final class SeedRun {
             if (seed % HOLD_SEED_INTERVAL == 2) {
                 otherFailures.addAll(runWithHolds(seed).failures());
             }
+            if (seed % DOWNLOAD_SEED_INTERVAL == 7) {
+                otherFailures.addAll(runWithDownloads(seed).failures());
+            }
             return run.checkHistory(faults, otherFailures);
         } catch (IOException | RuntimeException | AssertionError e) {
             LOG.info("Seed {} failed", seed, e);
@@ -140,6 +146,23 @@ public final class SeedRun {
         run.waitUntil("release every hold", CONVERGENCE_TIMEOUT, holds::tryReleaseAll);
         run.runLivenessPhase();
         return run.checkHistory(faults, List.of());
+    }
+
+    static SeedResult runWithDownloads(long seed) throws IOException {
+        LOG.info("Repeating seed {} with listings, deltas and prefetches", seed);
+        SeedRun run = new SeedRun(seed, List.of());
+        run.downloads = Optional.of(new VirtualDownloads(run.simulation, run.fleet, run.client, run.operator));
+        FaultSchedule faults = run.runSafetyPhase();
+        run.runLivenessPhase();
+        return run.checkHistory(faults, List.of());
+    }
+
+    /** A prefetch waits for the end of its cohort's rollout or probe, so a good model must have been promoted. */
+    private void prefetchOnAllRobots(VirtualDownloads present) {
+        retryCommand("start a prefetch", () -> present.prefetchNextModel(new PrefetchRequest(null, null, false)));
+        VirtualModel model = operator.createNextModel();
+        waitUntil(
+                "prefetch " + model.getName() + " on every robot", CONVERGENCE_TIMEOUT, () -> present.isStored(model));
     }
 
     /** Puts the virtual time into each log line, through the thread name. */
@@ -184,6 +207,7 @@ public final class SeedRun {
             try {
                 chooseOperator().issueRandomCommand();
                 holds.ifPresent(VirtualHolds::issueRandomCommand);
+                downloads.ifPresent(VirtualDownloads::issueRandomCommand);
                 rotation.filter(present -> random.nextBoolean()).ifPresent(VirtualRotation::tryAdvance);
             } catch (ApiException e) {
                 LOG.info("A command failed at {} ms: {}", simulation.getTimeMillis(), e.getMessage());
@@ -271,6 +295,7 @@ public final class SeedRun {
             models.put(each, each.startRollout(false));
         }));
         models.forEach(this::promoteOnAllRobots);
+        downloads.ifPresent(this::prefetchOnAllRobots);
         models.forEach(this::rollBackOnAllRobots);
         List<VirtualRobot> robots = fleet.listRobots();
         robots.forEach(VirtualRobot::stopReporting);
@@ -302,6 +327,9 @@ public final class SeedRun {
                 "run " + model.getName() + " on every robot",
                 CONVERGENCE_TIMEOUT,
                 () -> robots.stream().allMatch(robot -> robot.isRunning(model.getDigest())));
+        if (downloads.filter(present -> !present.isStored(model)).isPresent()) {
+            throw new IllegalStateException("a robot runs " + model.getName() + " without all of its files");
+        }
         waitUntil("observe " + model.getName() + " on every robot", RECOVERY_TIMEOUT, () -> {
             var progress = client.call(api -> api.rollouts().getProgress(model.getName()));
             return progress.divergentRobots().isEmpty() && progress.observedCandidateCount() == robots.size();

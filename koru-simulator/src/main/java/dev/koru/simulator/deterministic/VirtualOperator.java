@@ -61,6 +61,7 @@ final class VirtualOperator {
 
     private UnaryOperator<ModelManifest.Builder> declaration = UnaryOperator.identity();
     private List<GuardSpec> guards = List.of();
+    private boolean largeModels;
     private int modelCount;
     private int remainingNodeChanges;
 
@@ -101,6 +102,15 @@ final class VirtualOperator {
     /** Lets {@code newDeclaration} add a version and requirements to each further model. */
     void setDeclaration(UnaryOperator<ModelManifest.Builder> newDeclaration) {
         declaration = newDeclaration;
+    }
+
+    void useLargeModels() {
+        largeModels = true;
+    }
+
+    /** Returns the model of the next rollout. */
+    VirtualModel createNextModel() {
+        return new VirtualModel(component, modelCount + 1, largeModels);
     }
 
     String getComponent() {
@@ -198,7 +208,8 @@ final class VirtualOperator {
     }
 
     VirtualModel startRollout(boolean bad, List<FreezeWindow> freezeWindows) {
-        VirtualModel model = new VirtualModel(component, ++modelCount);
+        VirtualModel model = createNextModel();
+        modelCount++;
         if (bad) {
             fleet.markBad(model, 8);
         }

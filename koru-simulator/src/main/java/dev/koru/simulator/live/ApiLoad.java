@@ -81,12 +81,7 @@ final class ApiLoad {
     private void uploadModel() throws IOException {
         String name = "upload-" + rollout;
         context.operator()
-                .registerModel(
-                        name,
-                        Components.MAIN_DISPLAY_NAME,
-                        Operator.createModel(name, UPLOAD_BYTES),
-                        false,
-                        context.workDirectory());
+                .registerModel(name, Components.MAIN_DISPLAY_NAME, UPLOAD_BYTES, false, context.workDirectory());
         context.clock().printProgress("Uploaded a model of 1 GiB");
     }
 }

@@ -27,8 +27,8 @@ final class LocalWorkers {
             + " -XX:MaxInlineLevel=4 -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000"
             + " -XX:ThreadPriorityPolicy=1 -XX:CompilerThreadPriority=10";
 
-    /** A robot keeps several models in memory, in arrays that grow by doubling. */
-    private static final long HEAP_PER_MODEL_BYTE = 6;
+    /** A robot stores no model's bytes, but the chunks on its link are in memory. */
+    private static final long MAX_HEAP_PER_DOWNLOAD_BYTES = 1 << 20;
 
     /** Covers the readings of the last seconds as objects, and a spool of some minutes. */
     private static final long HEAP_PER_READING_PER_SECOND = 1_000;
@@ -73,8 +73,8 @@ final class LocalWorkers {
                 Math.min(
                         (int) (reportsPerSecond / MIN_REPORTS_PER_THREAD_SECOND),
                         Runtime.getRuntime().availableProcessors() / workerCount));
-        long modelBytes =
-                robotsPerWorker * HEAP_PER_MODEL_BYTE * scenario.live().modelSizeBytes();
+        long modelBytes = robotsPerWorker
+                * Math.min(MAX_HEAP_PER_DOWNLOAD_BYTES, scenario.live().modelSizeBytes());
         long readingBytes = reportsPerSecond * scenario.metrics().size() * HEAP_PER_READING_PER_SECOND;
         long heapMebibytes = 128 + robotsPerWorker / 2 + ((modelBytes + readingBytes) >> 20);
         // The heap above the soft limit absorbs the allocations of a rollback during a collection.

@@ -23,8 +23,10 @@ import dev.koru.security.Signatures;
 import dev.koru.simulator.cluster.RunClock;
 import dev.koru.simulator.history.History;
 import dev.koru.simulator.history.Interval;
+import dev.koru.simulator.robot.GeneratedModel;
 import dev.koru.simulator.scenario.CustomMetric;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,7 +36,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -68,10 +69,10 @@ final class Operator {
     }
 
     /** Registers a model of {@code component}, a display name, and returns its id. */
-    long registerModel(String modelName, String component, byte[] content, boolean baseline, Path directory)
+    long registerModel(String modelName, String component, long sizeBytes, boolean baseline, Path directory)
             throws IOException {
-        Path file = Files.write(directory.resolve(modelName + ".model"), content);
-        String digest = ModelDigests.computeDigest(content);
+        Path file = directory.resolve(modelName + ".model");
+        String digest = new GeneratedModel(modelName.hashCode()).writeFile(file, sizeBytes);
         String signature = Base64.getEncoder()
                 .encodeToString(Signatures.signModel(digest, identity).toByteArray());
         componentsByDigest.put(digest, component);
@@ -228,7 +229,7 @@ final class Operator {
     /** Returns incompressible content that depends on {@code modelName} only. */
     static byte[] createModel(String modelName, int sizeBytes) {
         byte[] content = new byte[sizeBytes];
-        new SplittableRandom(modelName.hashCode()).nextBytes(content);
+        new GeneratedModel(modelName.hashCode()).readBytes(0, ByteBuffer.wrap(content));
         return content;
     }
 }

@@ -1,5 +1,7 @@
 package dev.koru.simulator.live;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.ByteString;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
@@ -19,6 +21,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** Drives one rollout from the registration of its model until its robots have settled. */
 final class RolloutRun {
@@ -153,7 +156,7 @@ final class RolloutRun {
             return;
         }
         announceStage(stage, settings.onsetAfterActivation());
-        waitUntilActive(context.canaries().getLatestRobots().cardinality());
+        waitUntilActive(stage, context.canaries().getLatestRobots().cardinality());
         if (getOutcome() == LiveRun.Outcome.HELD) {
             if (settings.onsetAfterActivation()) {
                 announceStage(stage, false);
@@ -196,22 +199,49 @@ final class RolloutRun {
     }
 
     /** Robots that are offline never activate, so a count that has stopped rising also ends the wait. */
-    private void waitUntilActive(int canaryCount) throws InterruptedException {
+    private void waitUntilActive(int stage, int canaryCount) throws InterruptedException {
+        Duration transferTime = computeTransferTime();
+        Duration timeout = ACTIVATION_TIMEOUT.plus(transferTime);
         Thread.sleep(FleetActions.STATUS_DELAY.toMillis());
         if (!clock.waitUntil(
-                () -> countCandidateRobots() > 0 || getOutcome() != LiveRun.Outcome.HELD || ended.isDone(),
-                ACTIVATION_TIMEOUT)) {
-            throw new WaitTimeoutException(
-                    "no robot activated " + modelName + " within " + ACTIVATION_TIMEOUT.toSeconds() + " s");
+                () -> countCandidateRobots() > 0 || getOutcome() != LiveRun.Outcome.HELD || ended.isDone(), timeout)) {
+            throw new WaitTimeoutException("no robot activated " + modelName + " within " + timeout.toSeconds() + " s");
         }
         for (long count = countCandidateRobots();
                 count < ACTIVE_FRACTION * canaryCount;
                 count = countCandidateRobots()) {
             long previousCount = count;
-            if (!clock.waitUntil(() -> countCandidateRobots() > previousCount, ACTIVATION_PLATEAU)) {
+            if (!clock.waitUntil(() -> countCandidateRobots() > previousCount, ACTIVATION_PLATEAU.plus(transferTime))) {
                 return;
             }
         }
+        if (transferTime.toSeconds() > 0) {
+            long elapsedMillis = clock.getMillis()
+                    - getStageTime(Action.Trigger.STAGE_START, stage).join();
+            clock.printProgress("%s: %d canaries run %s %.1f s after the start of stage %d; their bytes need %.1f s"
+                    .formatted(
+                            name, canaryCount, modelName, elapsedMillis / 1e3, stage, transferTime.toMillis() / 1e3));
+        }
+    }
+
+    /** Returns the time that the slowest link needs for the copies of the latest stage's canaries. */
+    private Duration computeTransferTime() {
+        long maxSiteRobotCount = context.canaries().getLatestRobots().stream()
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        robotIndex -> context.model()
+                                .getLayout()
+                                .getCohortOfRobot(robotIndex)
+                                .siteIndex(),
+                        Collectors.counting()))
+                .values()
+                .stream()
+                .reduce(0L, Math::max);
+        double secondsPerMegabit = Math.max(
+                maxSiteRobotCount
+                        / requireNonNullElse(settings.robots().siteMegabitsPerSecond(), Double.POSITIVE_INFINITY),
+                1 / requireNonNullElse(settings.robots().robotMegabitsPerSecond(), Double.POSITIVE_INFINITY));
+        return Duration.ofMillis(Math.round(secondsPerMegabit * settings.modelSizeBytes() * Byte.SIZE / 1e3));
     }
 
     private void waitUntilSettled(LiveRun.Outcome outcome) throws InterruptedException {

@@ -65,12 +65,8 @@ record RunContext(
     /** Registers a model of {@code component}, a display name, starts its rollout, and returns the model's id. */
     long startRollout(String name, String modelName, String component, int drawIndex) throws IOException {
         Scenario.Rollout rollout = model.getScenario().rollout();
-        long modelId = operator.registerModel(
-                modelName,
-                component,
-                Operator.createModel(modelName, getSettings().modelSizeBytes()),
-                false,
-                workDirectory);
+        long modelId =
+                operator.registerModel(modelName, component, getSettings().modelSizeBytes(), false, workDirectory);
         Map<String, Object> fields = Map.of(
                 "name", name,
                 "model", modelName,

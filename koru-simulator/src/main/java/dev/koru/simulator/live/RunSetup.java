@@ -57,6 +57,9 @@ record RunSetup(
         BackgroundTasks tasks,
         Path workDirectory,
         LinkProxy proxy) {
+    /** No robot downloads a baseline, so its size does not matter. */
+    private static final int BASELINE_BYTES = 32;
+
     private static final Duration POLL_PERIOD = Duration.ofMillis(500);
 
     /** Each cluster status costs the servers several handshakes, and only node faults need a recent one. */
@@ -169,11 +172,6 @@ record RunSetup(
         return names;
     }
 
-    /** No robot downloads it, so its size does not matter. */
-    private static byte[] createBaselineModel(String name) {
-        return Operator.createModel(name, 32);
-    }
-
     private LocalCluster createCluster() throws IOException {
         LiveRun settings = model.getScenario().live();
         ClusterSpec spec = ClusterLayouts.createSpec(settings, model.getLayout().getRobotCount());
@@ -192,7 +190,8 @@ record RunSetup(
                 .setSeed(options.seed());
         listBaselineNames()
                 .forEach((component, name) -> template.putInstalledModels(
-                        Components.toWireName(component), ByteString.copyFrom(createBaselineModel(name))));
+                        Components.toWireName(component),
+                        ByteString.copyFrom(Operator.createModel(name, BASELINE_BYTES))));
         for (NodeSpec gateway : spec.listNodes(NodeRole.GATEWAY)) {
             template.addGatewaysBuilder()
                     .setName(gateway.name())
@@ -226,12 +225,7 @@ record RunSetup(
                 .toList();
         operator.getClient().fleet().importInventory(new InventoryImport(rows, false));
         for (Map.Entry<String, String> baseline : listBaselineNames().entrySet()) {
-            operator.registerModel(
-                    baseline.getValue(),
-                    baseline.getKey(),
-                    createBaselineModel(baseline.getValue()),
-                    true,
-                    workDirectory);
+            operator.registerModel(baseline.getValue(), baseline.getKey(), BASELINE_BYTES, true, workDirectory);
         }
         model.getScenario().metrics().forEach(operator::defineMetric);
         if (!historyRows.isEmpty()) {

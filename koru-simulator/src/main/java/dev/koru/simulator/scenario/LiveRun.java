@@ -2,6 +2,7 @@ package dev.koru.simulator.scenario;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.koru.api.model.ModelRegistration;
 import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.rollout.RolloutSpec;
 import java.time.Duration;
@@ -25,7 +26,7 @@ public record LiveRun(
         Cluster cluster,
         Geography geography,
         Robots robots,
-        int modelSizeBytes,
+        long modelSizeBytes,
         Duration warmUp,
         List<Release> releases,
         int repeat,
@@ -39,7 +40,7 @@ public record LiveRun(
         List<Action> actions) {
     public LiveRun {
         Checks.require(!releases.isEmpty(), "releases must not be empty");
-        Checks.requireRange("model_size_bytes", modelSizeBytes, 32, 1 << 30);
+        Checks.requireRange("model_size_bytes", (double) modelSizeBytes, 32, ModelRegistration.MAX_SIZE_BYTES);
         Checks.requireRange("repeat", repeat, 1, 500);
         Checks.requireRange("start_stage", startStage, 1, RolloutSpec.MAX_STAGE_COUNT);
         Checks.requirePositive("timeout", timeout);
@@ -118,6 +119,7 @@ public record LiveRun(
      *
      * @param siteMegabitsPerSecond the capacity toward a site's robots, or null for no limit
      * @param robotMegabitsPerSecond the capacity toward each robot, or null for no limit
+     * @param linkBuffer the longest wait of a packet behind the downloads on such a link
      * @param clockSkewPpm the largest rate error of a robot's monotonic clock
      */
     public record Robots(
@@ -127,6 +129,7 @@ public record LiveRun(
             double packetLoss,
             @Nullable Double siteMegabitsPerSecond,
             @Nullable Double robotMegabitsPerSecond,
+            Duration linkBuffer,
             double clockSkewPpm,
             Duration maxWallClockOffset,
             double roamingGapsPerHour,

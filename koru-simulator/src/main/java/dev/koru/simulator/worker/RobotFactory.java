@@ -138,9 +138,11 @@ record RobotFactory(
 
     private List<Bottleneck> createDownlinks(int siteIndex) {
         Stream<Bottleneck> site = Stream.ofNullable(getSettings().siteMegabitsPerSecond())
-                .map(capacity -> siteLinks.computeIfAbsent(siteIndex, absent -> new Bottleneck(capacity, clock)));
+                .map(capacity -> siteLinks.computeIfAbsent(
+                        siteIndex,
+                        absent -> new Bottleneck(capacity, getSettings().linkBuffer(), clock)));
         Stream<Bottleneck> robot = Stream.ofNullable(getSettings().robotMegabitsPerSecond())
-                .map(capacity -> new Bottleneck(capacity, clock));
+                .map(capacity -> new Bottleneck(capacity, getSettings().linkBuffer(), clock));
         return Stream.concat(site, robot).toList();
     }
 

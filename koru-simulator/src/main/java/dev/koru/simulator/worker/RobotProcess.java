@@ -10,6 +10,7 @@ import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.Network;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.runtime.Service;
+import dev.koru.simulator.robot.GeneratedModelDisk;
 import dev.koru.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.time.Instant;
@@ -105,7 +106,7 @@ final class RobotProcess implements Environment, EventLoop, Network {
 
     @Override
     public Disk getDisk() {
-        return machine.disk().getRoot();
+        return new GeneratedModelDisk(machine.disk().getRoot());
     }
 
     @Override

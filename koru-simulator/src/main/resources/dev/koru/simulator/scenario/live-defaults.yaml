@@ -6,7 +6,7 @@ live:
     zones: [{share: 1, round_trips: {}}]
     packet_loss: 0
   robots: {switch_time: 200ms, min_round_trip: 0s, max_round_trip: 0s, packet_loss: 0,
-           site_megabits_per_second: null, robot_megabits_per_second: null, clock_skew_ppm: 100,
+           site_megabits_per_second: null, robot_megabits_per_second: null, link_buffer: 100ms, clock_skew_ppm: 100,
            max_wall_clock_offset: 1h, roaming_gaps_per_hour: 0, max_roaming_gap: 4s}
   model_size_bytes: 32
   warm_up: 10s

@@ -42,7 +42,7 @@ class LinkModelTest {
 
     @Test
     void queuesDownloadsButLetsSmallMessagesPass() {
-        Bottleneck link = new Bottleneck(8, () -> 0);
+        Bottleneck link = new Bottleneck(8, Duration.ofMillis(100), () -> 0);
 
         assertThat(link.reserveBytes(1_000_000)).isEqualTo(1_000);
         assertThat(link.reserveBytes(1_000_000)).isEqualTo(2_000);

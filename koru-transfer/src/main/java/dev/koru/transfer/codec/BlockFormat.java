@@ -26,7 +26,7 @@ sealed interface BlockFormat permits BytePlanes, ByteDelta, FloatDelta {
     /**
      * Fills {@code block}, which has the base's bytes if the format needs them.
      *
-     * @param input begins at the start of its array, which has 8 more bytes after the limit
+     * @param input has 8 more bytes in its array after the limit
      * @param symbols scratch space of at least the length of {@code block}
      */
     void decodeBlock(ByteBuffer input, byte[] symbols, byte[] block);
@@ -47,13 +47,15 @@ sealed interface BlockFormat permits BytePlanes, ByteDelta, FloatDelta {
 
     private static void writeFrame(ZstdCompressCtx compressor, byte[] symbols, ByteBuffer output) {
         int frameOffset = output.position() + Integer.BYTES;
-        int frameBytes = compressor.setLevel(ZSTD_LEVEL).compressByteArray(
-                output.array(),
-                output.arrayOffset() + frameOffset,
-                output.limit() - frameOffset,
-                symbols,
-                0,
-                symbols.length);
+        int frameBytes = compressor
+                .setLevel(ZSTD_LEVEL)
+                .compressByteArray(
+                        output.array(),
+                        output.arrayOffset() + frameOffset,
+                        output.limit() - frameOffset,
+                        symbols,
+                        0,
+                        symbols.length);
         output.putInt(frameBytes).position(frameOffset + frameBytes);
     }
 

@@ -54,7 +54,8 @@ record FloatDelta(FloatGrid grid, int phase) implements BlockFormat {
 
     @Override
     public double estimateBits(byte[] block, byte[] base) {
-        return splitFloats(toBias(estimateExponent(block, base, 1)), block, base, 1).estimateBits()
+        return splitFloats(toBias(estimateExponent(block, base, 1)), block, base, 1)
+                        .estimateBits()
                 + 8.0 * (block.length - grid.width * countFloats(block));
     }
 
@@ -76,10 +77,11 @@ record FloatDelta(FloatGrid grid, int phase) implements BlockFormat {
         input.get(block, 0, start).get(block, end, block.length - end);
         int bias = input.getInt();
         BlockFormat.readFrame(input, symbols, countFloats(block));
+        int firstBit = 8 * (input.arrayOffset() + input.position());
         int endBit = grid.width == 2
-                ? joinShorts(bias, symbols, input.array(), 8 * input.position(), block)
-                : joinInts(bias, symbols, input.array(), 8 * input.position(), block);
-        input.position((endBit + 7) / 8);
+                ? joinShorts(bias, symbols, input.array(), firstBit, block)
+                : joinInts(bias, symbols, input.array(), firstBit, block);
+        input.position(input.position() + (endBit - firstBit + 7) / 8);
     }
 
     /** Replaces the base's floats in {@code block}, and returns the position after the last low bit. */
@@ -117,7 +119,8 @@ record FloatDelta(FloatGrid grid, int phase) implements BlockFormat {
         }
     }
 
-    private static int addLowBits(int bias, int[] entries, byte[] lowBits, int firstBit, short[] floats, int floatCount) {
+    private static int addLowBits(
+            int bias, int[] entries, byte[] lowBits, int firstBit, short[] floats, int floatCount) {
         int bitPosition = firstBit;
         for (int index = 0; index < floatCount; index++) {
             int entry = entries[index];
