@@ -72,10 +72,8 @@ class AlarmDelegationTest {
         assertThat(edge.getReceivedOrders()).isEmpty();
         assertThat(listDesiredDigests()).isEqualTo(promotedDigests);
 
-        // The leader withdraws the model at once. Its random draws decide when that becomes a rollback.
         cluster.runSeconds(2);
         assertThat(listDesiredDigests()).doesNotContainAnyElementsOf(promotedDigests);
-        cluster.runSeconds(1);
         assertThat(edge.getReceivedOrders()).isNotEmpty();
     }
 

@@ -18,6 +18,9 @@ record ChartGrid(List<Span> spans, LongToDoubleFunction workSince) {
     private static final int POINT_COUNT = 30;
     private static final double MAX_WORK_CHANGE = 0.2;
 
+    /** Robots pause for about this long before any reports its new model. */
+    private static final long MAX_PAUSE_MILLIS = 3000;
+
     /** Returns ascending times from about {@code startMillis} until now, none of which precedes {@code minMillis}. */
     long[] listBoundaries(long minMillis, long startMillis) {
         long nowMillis = spans.get(spans.size() - 1).endMillis();
@@ -48,6 +51,12 @@ record ChartGrid(List<Span> spans, LongToDoubleFunction workSince) {
             index++;
         }
         Span span = spans.get(index);
+        if (index + 1 < spans.size()
+                && !span.hasSwitch()
+                && spans.get(index + 1).hasSwitch()
+                && span.endMillis() - timeMillis < Math.min(MAX_PAUSE_MILLIS, timeMillis - span.startMillis())) {
+            return span.endMillis();
+        }
         if (!span.hasSwitch() && (hasSimilarWork(index, index - 1) || hasSimilarWork(index, index + 1))) {
             return timeMillis;
         }

@@ -30,6 +30,7 @@ public final class GrossHarmConfirmation {
     private static final long TIMEOUT_MILLIS = 60_000;
     private static final long SURGE_TIMEOUT_MILLIS = 20_000;
     private static final long CHECK_INTERVAL_MILLIS = 250;
+    private static final long MIN_CHECK_INTERVAL_MILLIS = 50;
     private static final long MAX_BLOCKED_MILLIS = 1000;
 
     // The two hypotheses about the old model's rate, as shares of the rate that raised the alarm.
@@ -123,7 +124,8 @@ public final class GrossHarmConfirmation {
         if (findings.isEmpty() || nowMillis < nextCheckMillis) {
             return;
         }
-        nextCheckMillis = nowMillis + CHECK_INTERVAL_MILLIS;
+        nextCheckMillis = nowMillis
+                + Math.min(CHECK_INTERVAL_MILLIS, MIN_CHECK_INTERVAL_MILLIS + context.layout.getScanPauseMillis());
         boolean timedOut = hasTimedOut();
         // The alarms stay until the rollback is saved, which ends this gate.
         List<Finding> confirmed = findings.keySet().stream()

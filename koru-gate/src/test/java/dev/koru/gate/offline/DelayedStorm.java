@@ -4,41 +4,39 @@ import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
-/** Gives the same takeovers to gates that receive them with different delays. Each gate runs every 5 ms. */
-final class DelayedStorm {
+/**
+ * Runs a gate every 5 ms on takeovers that rise {@code ratio} times on the candidate, from about 20 s into a stage. A seed has the same
+ * takeovers whatever their delay. Robots obey a step after 200 ms.
+ */
+record DelayedStorm(int cohortCount, int siteCount, double hourlyRate, int stageIndex, double ratio) {
     private static final long TICK_MILLIS = 5;
+    private static final long SWITCH_MILLIS = 200;
     private static final long TIMEOUT_MILLIS = 120_000;
 
-    /** The first rollback, {@code delayMillis} after the onset of the harm. */
-    record Alarm(long delayMillis, Evidence.Rule rule) {}
+    /** The first rollback, {@code delayMillis} after the onset. {@code returnCount} cohorts had got the candidate back by then. */
+    record Alarm(long delayMillis, Evidence.Rule rule, long withdrawalMillis, int returnCount) {}
 
-    private record Takeover(long timeMillis, int robotId) {}
+    /** A takeover that is not {@code usual} occurs only on the candidate. */
+    private record Takeover(long timeMillis, int robotId, boolean usual) {}
 
-    private DelayedStorm() {}
-
-    /** Prints the alarms without and with a delay. The arguments are the stage index, rate ratio, largest delay, first seed and seed count. */
+    /** Prints the alarms without and with a delay. The arguments are the record's components, the largest delay, the first seed and the seed count. */
     public static void main(String[] arguments) {
-        int stageIndex = Integer.parseInt(arguments[0]);
-        double ratio = Double.parseDouble(arguments[1]);
-        for (int index = 0; index < Integer.parseInt(arguments[4]); index++) {
-            long seed = Long.parseLong(arguments[3]) + index;
-            Alarm reference = findAlarm(seed, stageIndex, ratio, 0);
-            Alarm delayed = findAlarm(seed, stageIndex, ratio, Integer.parseInt(arguments[2]));
-            System.out.printf(
-                    "%d %d %s %d %s%n",
-                    seed, reference.delayMillis(), reference.rule(), delayed.delayMillis(), delayed.rule());
+        double[] values =
+                Arrays.stream(arguments).mapToDouble(Double::parseDouble).toArray();
+        DelayedStorm storm = new DelayedStorm((int) values[0], (int) values[1], values[2], (int) values[3], values[4]);
+        for (long seed = (long) values[6]; seed < (long) (values[6] + values[7]); seed++) {
+            System.out.println(seed + " " + storm.findAlarm(seed, 0) + " " + storm.findAlarm(seed, (int) values[5]));
         }
     }
 
-    /** Runs 2,500 cohorts whose canaries have {@code ratio} times the takeovers from about 20 s into a stage. */
-    static Alarm findAlarm(long seed, int stageIndex, double ratio, int maxDelayMillis) {
-        StormFleet fleet = new StormFleet(2500, seed);
+    Alarm findAlarm(long seed, int maxDelayMillis) {
+        StormFleet fleet = new StormFleet(cohortCount, siteCount, hourlyRate, seed);
         OfflineGate gate = new OfflineGate(fleet.cohorts, fleet.cohortIdByRobot, List.of(), StormFleet.START_MILLIS);
         gate.importHistory(fleet.createHistory());
         switchRobots(fleet, gate);
@@ -48,69 +46,73 @@ final class DelayedStorm {
         while (gate.getSaved().stageIndex() < stageIndex) {
             gate.forceAdvance();
         }
-        switchRobots(fleet, gate);
+        long[] modelIds = switchRobots(fleet, gate);
 
         RandomGenerator random = new SplittableRandom(~seed);
         long onsetMillis = startMillis + random.nextLong(17_000, 23_000);
         long endMillis = onsetMillis + TIMEOUT_MILLIS;
         List<Takeover> takeovers = new ArrayList<>();
-        for (int robotId = 0; robotId < fleet.cohortIdByRobot.length; robotId++) {
-            int cohortId = fleet.cohortIdByRobot[robotId];
-            double rate = fleet.rates[cohortId];
-            addTakeovers(takeovers, robotId, rate, startMillis, onsetMillis, random);
-            addTakeovers(
-                    takeovers,
-                    robotId,
-                    rate * (gate.isOnCandidate(cohortId) ? ratio : 1),
-                    onsetMillis,
-                    endMillis,
-                    random);
+        for (int robotId = 0; robotId < modelIds.length; robotId++) {
+            double rate = fleet.rates[fleet.cohortIdByRobot[robotId]];
+            addTakeovers(takeovers, new Takeover(startMillis, robotId, true), rate, endMillis, random);
+            addTakeovers(takeovers, new Takeover(onsetMillis, robotId, false), (ratio - 1) * rate, endMillis, random);
         }
-        takeovers.replaceAll(takeover ->
-                new Takeover(takeover.timeMillis() + random.nextInt(maxDelayMillis + 1), takeover.robotId()));
+        takeovers.replaceAll(takeover -> new Takeover(
+                takeover.timeMillis() + random.nextInt(maxDelayMillis + 1), takeover.robotId(), takeover.usual()));
         takeovers.sort(Comparator.comparingLong(Takeover::timeMillis));
 
         int nextIndex = 0;
+        int returnCount = 0;
+        long withdrawalMillis = TIMEOUT_MILLIS;
+        long switchMillis = Long.MAX_VALUE;
         for (long nowMillis = startMillis; nowMillis < endMillis; nowMillis += TICK_MILLIS) {
             gate.getEvents().advanceTime(nowMillis);
+            if (nowMillis >= switchMillis) {
+                modelIds = switchRobots(fleet, gate);
+                switchMillis = Long.MAX_VALUE;
+            }
             for (; nextIndex < takeovers.size() && takeovers.get(nextIndex).timeMillis() <= nowMillis; nextIndex++) {
-                int robotId = takeovers.get(nextIndex).robotId();
-                gate.getEvents().addIncident(robotId, BuiltInMetrics.TAKEOVER, getModelId(fleet, gate, robotId), 0);
+                Takeover takeover = takeovers.get(nextIndex);
+                long modelId = modelIds[takeover.robotId()];
+                if (takeover.usual() || modelId == StormFleet.CANDIDATE_MODEL_ID) {
+                    gate.getEvents().addIncident(takeover.robotId(), BuiltInMetrics.TAKEOVER, modelId, 0);
+                }
             }
-            Optional<GateStep> step = gate.advanceTime(nowMillis);
-            if (step.isPresent() && step.get().getRollbacksCount() > 0) {
-                return new Alarm(
-                        nowMillis - onsetMillis,
-                        step.get().getRollbacks(0).getEvidence().getRule());
+            GateStep step = gate.advanceTime(nowMillis).orElseGet(GateStep::getDefaultInstance);
+            if (step.getOldArmCohortIdsCount() + step.getRollbacksCount() > 0) {
+                withdrawalMillis = Math.min(withdrawalMillis, nowMillis - onsetMillis);
             }
-            step.ifPresent(saved -> switchRobots(fleet, gate));
+            if (step.getRollbacksCount() > 0) {
+                Evidence.Rule rule = step.getRollbacks(0).getEvidence().getRule();
+                return new Alarm(nowMillis - onsetMillis, rule, withdrawalMillis, returnCount);
+            }
+            returnCount += step.getCandidateArmCohortIdsCount() + step.getClearedArmCohortIdsCount();
+            if (!step.equals(GateStep.getDefaultInstance())) {
+                switchMillis = Math.min(switchMillis, nowMillis + SWITCH_MILLIS + maxDelayMillis / 2);
+            }
         }
-        return new Alarm(TIMEOUT_MILLIS, Evidence.Rule.RULE_NONE);
+        return new Alarm(TIMEOUT_MILLIS, Evidence.Rule.RULE_NONE, withdrawalMillis, returnCount);
     }
 
+    /** Adds takeovers like {@code first} after its time. */
     private static void addTakeovers(
-            List<Takeover> takeovers,
-            int robotId,
-            double rate,
-            long fromMillis,
-            long toMillis,
-            RandomGenerator random) {
-        for (long timeMillis = fromMillis + Math.round(1000 * random.nextExponential() / rate);
-                timeMillis < toMillis;
-                timeMillis += Math.round(1000 * random.nextExponential() / rate)) {
-            takeovers.add(new Takeover(timeMillis, robotId));
+            List<Takeover> takeovers, Takeover first, double rate, long endMillis, RandomGenerator random) {
+        for (double millis = (double) first.timeMillis() + 1000 * random.nextExponential() / rate;
+                millis < (double) endMillis;
+                millis += 1000 * random.nextExponential() / rate) {
+            takeovers.add(new Takeover(Math.round(millis), first.robotId(), first.usual()));
         }
     }
 
-    private static void switchRobots(StormFleet fleet, OfflineGate gate) {
-        for (int robotId = 0; robotId < fleet.cohortIdByRobot.length; robotId++) {
-            gate.getEvents().setRobotState(robotId, true, getModelId(fleet, gate, robotId));
+    /** Returns the models by robot id. */
+    private static long[] switchRobots(StormFleet fleet, OfflineGate gate) {
+        long[] modelIds = new long[fleet.cohortIdByRobot.length];
+        for (int robotId = 0; robotId < modelIds.length; robotId++) {
+            modelIds[robotId] = gate.isOnCandidate(fleet.cohortIdByRobot[robotId])
+                    ? StormFleet.CANDIDATE_MODEL_ID
+                    : StormFleet.OLD_MODEL_ID;
+            gate.getEvents().setRobotState(robotId, true, modelIds[robotId]);
         }
-    }
-
-    private static long getModelId(StormFleet fleet, OfflineGate gate, int robotId) {
-        return gate.isOnCandidate(fleet.cohortIdByRobot[robotId])
-                ? StormFleet.CANDIDATE_MODEL_ID
-                : StormFleet.OLD_MODEL_ID;
+        return modelIds;
     }
 }

@@ -45,7 +45,7 @@ public final class GateTickBenchmark {
     private long nowMillis = StormFleet.START_MILLIS;
 
     private GateTickBenchmark(int cohortCount, long seed) {
-        fleet = new StormFleet(cohortCount, seed);
+        fleet = new StormFleet(cohortCount, 310, 1, seed);
         random = new SplittableRandom(~seed);
         reconnectMillis = new long[fleet.cohortIdByRobot.length];
         Map<Integer, List<Integer>> robotIds = IntStream.range(0, reconnectMillis.length)

@@ -10,7 +10,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** A fleet like that of the storm scenarios: uneven cohorts at 310 sites, with about one event per metric and robot-hour. */
+/** A fleet like that of the storm scenarios: uneven cohorts with uneven rates. */
 final class StormFleet {
     static final long OLD_MODEL_ID = 1;
     static final long CANDIDATE_MODEL_ID = 2;
@@ -18,7 +18,6 @@ final class StormFleet {
     static final GateSpec SPEC =
             GateSpec.newBuilder().setCandidateModelId(CANDIDATE_MODEL_ID).build();
 
-    private static final int SITE_COUNT = 310;
     private static final double MEDIAN_ROBOT_COUNT = 14;
 
     final List<GateCohort> cohorts;
@@ -27,12 +26,12 @@ final class StormFleet {
     /** By cohort id, the events of each metric per robot-second. */
     final double[] rates;
 
-    StormFleet(int cohortCount, long seed) {
+    StormFleet(int cohortCount, int siteCount, double hourlyRate, long seed) {
         RandomGenerator random = new SplittableRandom(seed);
         cohorts = IntStream.range(0, cohortCount)
                 .mapToObj(id -> new GateCohort(
                         id,
-                        id * SITE_COUNT / cohortCount,
+                        id * siteCount / cohortCount,
                         "revision-" + id % 3,
                         "task-" + id % 4,
                         (int) Math.max(1, Math.round(MEDIAN_ROBOT_COUNT * Math.exp(random.nextGaussian(0, 0.6)))),
@@ -42,7 +41,7 @@ final class StormFleet {
                 .flatMapToInt(cohort -> IntStream.generate(cohort::id).limit(cohort.robotCount()))
                 .toArray();
         rates = new double[cohortCount];
-        Arrays.setAll(rates, id -> Math.exp(random.nextGaussian(-0.125, 0.5)) / 3600);
+        Arrays.setAll(rates, id -> hourlyRate * Math.exp(random.nextGaussian(-0.125, 0.5)) / 3600);
     }
 
     FleetHistory createHistory() {

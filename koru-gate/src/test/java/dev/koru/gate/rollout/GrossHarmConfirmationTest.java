@@ -75,7 +75,7 @@ class GrossHarmConfirmationTest {
     @Test
     void takesTheCohortsOfOtherProbesOffOverwhelmingHarm() {
         fleet.setBehavior(multiplyTakeovers(8, robot -> robot.cohort.siteId() == 0));
-        fleet.awaitReturn(SimulatedFleet.listSiteCohortIds(0));
+        fleet.awaitReturn(SimulatedFleet.listSiteCohortIds(0), Duration.ofMinutes(10), Duration.ofMinutes(2));
 
         startHarm(60, 600);
 

@@ -106,7 +106,7 @@ class InterruptedConfirmationTest {
     void takesTheCandidateArmOfALocalProbeOffGrossHarm(boolean shared) {
         SimulatedFleet fleet = startWatch(createSpec());
         fleet.setBehavior(multiplyTakeovers(8, robot -> robot.cohort.siteId() == 0));
-        fleet.awaitReturn(SimulatedFleet.listSiteCohortIds(0));
+        fleet.awaitReturn(SimulatedFleet.listSiteCohortIds(0), Duration.ofMinutes(10), Duration.ofMinutes(2));
 
         fleet.setBehavior(robot ->
                 robot.takeoverFactor = shared || robot.onCandidate || robot.secondsSinceAssignment < 30 ? 12 : 1);

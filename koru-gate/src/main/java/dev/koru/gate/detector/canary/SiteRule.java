@@ -25,7 +25,7 @@ public final class SiteRule implements Detector {
     private static final double CLOSE_EVIDENCE = 1.5;
 
     /** Saves time: a comparison that fails is repeated after this long. */
-    private static final long RETEST_MILLIS = 2000;
+    private static final long RETEST_MILLIS = 100;
 
     /** Each comparison reads every cohort, and those of one tick read at most this many together. */
     private static final int MAX_SCANNED_COHORT_COUNT = 60_000;
@@ -86,7 +86,7 @@ public final class SiteRule implements Detector {
                 .limit(Math.max(1, MAX_SCANNED_COHORT_COUNT / layout.getCohortCount()))
                 .toList();
         selected.forEach(dueTests::remove);
-        nextTestMillis = context.getTimeMillis() + (dueTests.isEmpty() ? RETEST_MILLIS : layout.getScanPauseMillis());
+        nextTestMillis = context.getTimeMillis() + RETEST_MILLIS + layout.getScanPauseMillis();
         for (int index : selected) {
             int site = index / metricCount;
             int metric = index % metricCount;

@@ -30,6 +30,11 @@ import java.util.stream.IntStream;
 public final class GrossHarmRule implements Detector {
     private static final double NULL_RATIO = 4;
     private static final int MIN_SITE_EVENT_LIMIT = 5;
+    private static final int MIN_SITE_COUNT = 4;
+
+    /** A site may have this many times the events of the fourth worst. */
+    private static final double SITE_LIMIT_FACTOR = 1.5;
+
     private static final int MANY_SITE_COUNT = 20;
     private static final double LEVEL_DEVIATIONS = 1.5;
     private static final double CLOSE_SCORE = 4;
@@ -49,6 +54,9 @@ public final class GrossHarmRule implements Detector {
 
         int runNumber;
 
+        /** The events of the run's {@link #MIN_SITE_COUNT} worst sites, ascending. */
+        final int[] leadingCounts = new int[MIN_SITE_COUNT];
+
         double rate;
 
         /** The highest rate of the run. Robots that have left the candidate since were no controls. */
@@ -65,8 +73,18 @@ public final class GrossHarmRule implements Detector {
         double earlierSeconds;
         double earlierExpectedCount;
 
+        void countSiteEvent(int previousCount) {
+            int rank = 0;
+            while (rank < leadingCounts.length && leadingCounts[rank] <= previousCount) {
+                rank++;
+            }
+            if (rank > 0) {
+                leadingCounts[rank - 1]++;
+            }
+        }
+
         boolean isClose() {
-            return cusum.getScore() >= CLOSE_SCORE;
+            return cusum.getRawScore() >= CLOSE_SCORE;
         }
 
         void setLevel(double count, double expectedCount) {
@@ -153,11 +171,13 @@ public final class GrossHarmRule implements Detector {
             if (detector.cusum.advanceTime(context.getTimeSeconds())) {
                 detector.runNumber++;
                 detector.runRate = 0;
+                Arrays.fill(detector.leadingCounts, 0);
             }
             detector.runRate = Math.max(detector.runRate, detector.rate);
             int siteCount =
                     detector.siteCounts[siteIndex] == detector.runNumber ? detector.siteCounts[siteIndex + 1] : 0;
-            if (siteCount < MIN_SITE_EVENT_LIMIT || siteCount < computeSiteEventLimit(detector.cusum)) {
+            if (siteCount < computeSiteEventLimit(detector)) {
+                detector.countSiteEvent(siteCount);
                 detector.siteCounts[siteIndex] = detector.runNumber;
                 detector.siteCounts[siteIndex + 1] = siteCount + 1;
                 detector.backlog.addEvent(context.getTimeSeconds());
@@ -168,9 +188,12 @@ public final class GrossHarmRule implements Detector {
         }
     }
 
-    /** At a high rate, five events from every site would not even cover the drain. */
-    private double computeSiteEventLimit(Cusum cusum) {
-        return layout.getSiteCount() >= MANY_SITE_COUNT ? 6 * cusum.getDrainRate() / layout.getSiteCount() : 0;
+    /** At a high rate, five events from every site would not even cover the drain. Three sites cannot raise their limit. */
+    private double computeSiteEventLimit(ScopeState detector) {
+        double drainLimit = layout.getSiteCount() >= MANY_SITE_COUNT
+                ? 6 * detector.cusum.getDrainRate() / layout.getSiteCount()
+                : 0;
+        return Math.max(Math.max(MIN_SITE_EVENT_LIMIT, drainLimit), SITE_LIMIT_FACTOR * detector.leadingCounts[0]);
     }
 
     void addBacklog(int cohort, int metric, double expectedCount) {
@@ -197,7 +220,7 @@ public final class GrossHarmRule implements Detector {
         return IntStream.of(scope, layout.getFleetScope())
                         .mapToObj(tested -> detectors[getIndex(tested, metric)])
                         .anyMatch(ScopeState::isClose)
-                && layout.getSiteCount() >= 4;
+                && layout.getSiteCount() >= MIN_SITE_COUNT;
     }
 
     @Override

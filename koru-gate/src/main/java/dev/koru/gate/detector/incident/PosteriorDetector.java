@@ -55,14 +55,16 @@ public final class PosteriorDetector implements Detector {
     private static final long MAX_STAGE_START_DELAY_MILLIS = 30_000;
 
     // An anomaly waits for the direct rules for up to this time and this many events. A pooled one does so only from
-    // MIN_STEEP_RATIO, or briefly if the gross harm rule is close.
+    // MIN_STEEP_RATIO, or for three times the events if the gross harm rule is close.
     private static final double MAX_DEFERRAL_SECONDS = 15;
     private static final double MAX_FLOOD_DEFERRED_COUNT = 18;
 
     private static final double MAX_POOLED_DEFERRED_COUNT = 50;
-    /** In a small fleet, the gross harm rule counts five events of each site, and has then decided or missed the rise. */
-    private static final double MAX_DEFERRED_COUNT_PER_SITE = 7;
+    /** With this many expected events per second on a site's canaries, the site rule decides a tenfold rise within its deferral. */
+    private static final double MIN_BUSY_SITE_RATE = 0.75;
 
+    private static final double MIN_DEFERRED_SITE_RATIO = 3.5;
+    private static final double MAX_SITE_DEFERRAL_SECONDS = 10;
     private static final double MIN_STEEP_RATIO = 5.5;
     private static final double MAX_CLOSE_DEFERRAL_SECONDS = 4;
     private static final long DEFERRAL_STEP_MILLIS = 250;
@@ -354,20 +356,22 @@ public final class PosteriorDetector implements Detector {
                 return true;
             }
         }
-        if (!layout.isPooled(getScope(cell))) {
-            return false;
+        int scope = getScope(cell);
+        double ratio = count / (table.getRate(cell) * seconds);
+        if (!layout.isPooled(scope)) {
+            boolean awaitsSiteRule = !layout.isCohort(scope)
+                    && !context.stage.getSchedule().isLast()
+                    && table.getRate(cell) >= MIN_BUSY_SITE_RATE;
+            return awaitsSiteRule
+                    && seconds
+                            < (ratio >= MIN_DEFERRED_SITE_RATIO
+                                    ? MAX_SITE_DEFERRAL_SECONDS
+                                    : MAX_CLOSE_DEFERRAL_SECONDS);
         }
-        boolean steep = count >= MIN_STEEP_RATIO * table.getRate(cell) * seconds;
         return seconds < MAX_DEFERRAL_SECONDS
-                && ((steep && count < MAX_POOLED_DEFERRED_COUNT)
-                        || (grossHarm.isClose(getScope(cell), metric)
-                                && (seconds < MAX_CLOSE_DEFERRAL_SECONDS
-                                        || (steep
-                                                && count
-                                                        < Math.min(
-                                                                3 * MAX_POOLED_DEFERRED_COUNT,
-                                                                MAX_DEFERRED_COUNT_PER_SITE
-                                                                        * layout.getSiteCount())))));
+                && (grossHarm.isClose(scope, metric)
+                        ? seconds < MAX_CLOSE_DEFERRAL_SECONDS || count < 3 * MAX_POOLED_DEFERRED_COUNT
+                        : ratio >= MIN_STEEP_RATIO && count < MAX_POOLED_DEFERRED_COUNT);
     }
 
     /**

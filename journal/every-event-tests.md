@@ -1,0 +1,3 @@
+# From the evidence to the order
+
+## Gross harm after the promotion
