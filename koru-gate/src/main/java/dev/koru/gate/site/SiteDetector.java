@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -35,18 +34,19 @@ public final class SiteDetector {
     private static final double OUTAGE_RATIO = 2.2;
 
     /** The log likelihood ratio of a rise against that, in the whole site. */
-    private static final double MIN_STRENGTH = 7;
+    private static final double MIN_STRENGTH = 6;
 
     // A site has many cohorts and classes, their baselines are less certain, and an obstruction gives one of them a few
     // events.
     private static final double MIN_PART_STRENGTH = 13;
     private static final double MIN_PART_COUNT = 12;
+    private static final double PART_RATIO = 1.5;
 
     /** Further events add no certainty, because the error of the baselines then dominates. */
-    private static final double MAX_EFFECTIVE_COUNT = 200;
+    private static final double MAX_EFFECTIVE_COUNT = 100;
 
     /** The level of the other metrics is shrunk toward 1 by this many events. */
-    private static final double LEVEL_PRIOR_COUNT = 3;
+    private static final double LEVEL_PRIOR_COUNT = 10;
 
     // A quiet shift shows in this time, in the metrics that expect this many events, and lowers the level at most this
     // far.
@@ -160,13 +160,17 @@ public final class SiteDetector {
     private Optional<Harm> confirmFinding(Finding finding) {
         String metricName = context.layout.getMetric(finding.metric()).getName();
         int site = context.layout.getFleetScope();
-        int floodingCount =
-                sumCohorts(cohort -> FloodRule.countFloodingRobots(context, cohort, finding.metric(), true));
-        boolean siteFloods =
-                floodingCount > 0 && 2 * floodingCount >= sumCohorts(context.observations::getWorkingCount);
+        int floodingCount = countFloodingRobots(site, finding.metric());
+        boolean siteFloods = floodingCount > 0
+                && 2 * floodingCount
+                        >= context.layout
+                                .streamCohorts()
+                                .map(context.observations::getWorkingCount)
+                                .sum();
         if (finding.isFlood()) {
-            return Optional.of(new Harm(metricName, finding.getRatio(), siteFloods))
-                    .filter(harm -> siteFloods || floodingCount >= MIN_FLOODING_ROBOT_COUNT);
+            return siteFloods || countFloodingRobots(finding.scope(), finding.metric()) >= MIN_FLOODING_ROBOT_COUNT
+                    ? Optional.of(new Harm(metricName, finding.getRatio(), siteFloods))
+                    : Optional.empty();
         }
         if (context.layout.isAvailability(finding.metric())) {
             return Optional.empty();
@@ -184,9 +188,10 @@ public final class SiteDetector {
         }
         double shockShare = Math.min(1, MAX_SHOCK_MILLIS / (double) (context.getTimeMillis() - startMillis));
         double level = Math.max(getQuietLevel(finding.metric()), otherCount / otherExpectedCount);
-        double toleratedRatio = Math.min(OUTAGE_RATIO * level, MAX_LEVEL * (1 + (SHOCK_RATIO - 1) * shockShare))
-                * (hasFaultyRobots ? FAULTY_ROBOT_RATIO : 1);
         boolean wholeSite = context.layout.getMembers(finding.scope()).length == context.layout.getCohortCount();
+        double toleratedRatio = Math.min(OUTAGE_RATIO * level, MAX_LEVEL * (1 + (SHOCK_RATIO - 1) * shockShare))
+                * (hasFaultyRobots ? FAULTY_ROBOT_RATIO : 1)
+                * (wholeSite ? 1 : PART_RATIO);
         double strength = Finding.computeStrength(count, toleratedRatio * expectedCount)
                 * Math.min(1, MAX_EFFECTIVE_COUNT / count);
         boolean clear = wholeSite
@@ -199,8 +204,10 @@ public final class SiteDetector {
                 : Optional.empty();
     }
 
-    private int sumCohorts(IntUnaryOperator count) {
-        return context.layout.streamCohorts().map(count).sum();
+    private int countFloodingRobots(int scope, int metric) {
+        return Arrays.stream(context.layout.getMembers(scope))
+                .map(cohort -> FloodRule.countFloodingRobots(context, cohort, metric, true))
+                .sum();
     }
 
     /** Returns whether the metric exceeds MAX_LEVEL in two windows that one shock cannot both reach. */
