@@ -40,6 +40,9 @@ class ComponentsIT {
     private static final double GOOD_GAIN = 2.0;
     private static final double BAD_GAIN = 3.0;
 
+    /** About one draw in fifty overlaps the other canaries so much that a probe must decide. See journal/component-blame.md. */
+    private static final long SEED_OFFSET = Long.getLong("seedOffset", 0);
+
     @TempDir
     Path directory;
 
@@ -169,13 +172,13 @@ class ComponentsIT {
 
     private void startRollout(String component, int version, double gain) throws IOException {
         registerModel(component, version, gain, "");
-        Path file = Files.writeString(
-                directory.resolve("rollout.yaml"), """
+        Path file = Files.writeString(directory.resolve("rollout.yaml"), """
                 name: %1$s
                 model: %1$s
                 seed: %2$d
                 stages: [{percent: 50, min_soak_seconds: 40}, {percent: 100, min_soak_seconds: 5}]
-                """.formatted(formatName(component, version), modelNames.size()));
+                """.formatted(
+                        formatName(component, version), SEED_OFFSET + modelNames.size()));
         runCommand("rollout start " + file);
     }
 

@@ -31,6 +31,10 @@ public final class BlameResponse {
     private static final long PROBE_TIMEOUT_MILLIS = 10_000;
 
     private static final long CACHE_MILLIS = 500;
+
+    /** Further anomalies within CACHE_MILLIS get the attribution of the fleet. */
+    private static final int MAX_ATTRIBUTION_COUNT = 4;
+
     private static final double MIN_RATIO = 3;
 
     private final RolloutContext context;
@@ -49,7 +53,17 @@ public final class BlameResponse {
 
     /** Returns whether the candidate of another component explains {@code finding}, and this one adds nothing so far. */
     public boolean blamesOther(Finding finding) {
-        return isAttributable(finding) && attributeFinding(finding).cause() == Blame.Cause.OTHER;
+        if (!isAttributable(finding)) {
+            return false;
+        }
+        expireCache();
+        // A storm raises hundreds of anomalies at once, and each attribution reads the event logs.
+        boolean affordable = !finding.isAnomaly()
+                || attributions.size() < MAX_ATTRIBUTION_COUNT
+                || attributions.containsKey(List.of(finding.scope(), finding.metric()));
+        return attributeEvents(affordable ? finding.scope() : context.layout.getFleetScope(), finding.metric())
+                        .cause()
+                == Blame.Cause.OTHER;
     }
 
     /** Returns whether a probe has taken the place of the rollback for {@code finding}. */
@@ -141,13 +155,20 @@ public final class BlameResponse {
                 && context.blame.hasOtherComponents();
     }
 
-    private Blame.Attribution attributeFinding(Finding finding) {
+    private void expireCache() {
         if (context.getTimeMillis() - cacheStartMillis >= CACHE_MILLIS) {
             cacheStartMillis = context.getTimeMillis();
             attributions.clear();
         }
+    }
+
+    private Blame.Attribution attributeFinding(Finding finding) {
+        return attributeEvents(finding.scope(), finding.metric());
+    }
+
+    private Blame.Attribution attributeEvents(int scope, int metric) {
+        expireCache();
         return attributions.computeIfAbsent(
-                List.of(finding.scope(), finding.metric()),
-                key -> context.blame.attributeEvents(finding.scope(), finding.metric()));
+                List.of(scope, metric), key -> context.blame.attributeEvents(scope, metric));
     }
 }

@@ -20,8 +20,10 @@ public final class Blame {
         UNKNOWN
     }
 
-    /** {@code observedCount} and {@code expectedCount} are those of the cohorts on this gate's candidate, in the window with the clearest rise. */
+    /** {@code observedCount} and {@code expectedCount} are those of the cohorts on this gate's candidate, in the window with the clearest rise. Both are 1 for {@link Cause#OWN}. */
     public record Attribution(Cause cause, double observedCount, double expectedCount) {}
+
+    private static final Attribution OWN = new Attribution(Cause.OWN, 1, 1);
 
     /** Robots can report events of a candidate for this long after its withdrawal. */
     private static final long SWITCH_MILLIS = 5000;
@@ -97,63 +99,83 @@ public final class Blame {
         List<Exposure> candidates = new ArrayList<>(List.of(exposure));
         candidates.addAll(rollouts.listOtherExposures(component));
         int[] cohorts = layout.getMembers(scope);
-        double[] evidence = new double[candidates.size()];
-        double[] clearest = {1, 1};
-        boolean overlaps = false;
         long[] windowStarts = listWindowStarts(scope, metric);
         // The debounced events, if there are any, show when the rise began.
         long riseMillis = windowStarts[Math.min(1, windowStarts.length - 1)] - SWITCH_MILLIS;
+        if (!hasOverlap(candidates, cohorts, Arrays.stream(windowStarts).min().orElseThrow() - SWITCH_MILLIS)
+                || isNewest(candidates, 0, cohorts, riseMillis)) {
+            return OWN;
+        }
+        double[] evidence = new double[candidates.size()];
+        List<double[][]> windowCounts = new ArrayList<>();
+        // A rollback waits for this loop, so the other candidates follow only if it decides nothing.
         for (long startMillis : windowStarts) {
             double[][] counts = readCounts(cohorts, metric, startMillis);
-            long sinceMillis = startMillis - SWITCH_MILLIS;
-            for (int index = 0; index < evidence.length; index++) {
+            windowCounts.add(counts);
+            evidence[0] =
+                    Math.max(evidence[0], computeEvidence(candidates, 0, cohorts, counts, startMillis - SWITCH_MILLIS));
+            if (evidence[0] >= MIN_EVIDENCE) {
+                return OWN;
+            }
+        }
+        double[] clearest = {1, 1};
+        for (int window = 0; window < windowStarts.length; window++) {
+            double[][] counts = windowCounts.get(window);
+            long sinceMillis = windowStarts[window] - SWITCH_MILLIS;
+            for (int index = 1; index < evidence.length; index++) {
                 evidence[index] =
                         Math.max(evidence[index], computeEvidence(candidates, index, cohorts, counts, sinceMillis));
             }
-            double[] own = new double[2];
+            double[] sums = new double[2];
             for (int row = 0; row < cohorts.length; row++) {
-                int cohortId = layout.getCohortId(cohorts[row]);
-                if (exposure.wasAssignedSince(cohortId, sinceMillis)) {
-                    own[0] += counts[row][0];
-                    own[1] += counts[row][1];
-                    overlaps |= candidates.stream()
-                            .skip(1)
-                            .anyMatch(other -> other.wasAssignedSince(cohortId, sinceMillis));
+                if (exposure.wasAssignedSince(layout.getCohortId(cohorts[row]), sinceMillis)) {
+                    sums[0] += counts[row][0];
+                    sums[1] += counts[row][1];
                 }
             }
-            if (Finding.computeStrength(own[0], own[1]) > Finding.computeStrength(clearest[0], clearest[1])) {
-                clearest = own;
+            if (Finding.computeStrength(sums[0], sums[1]) > Finding.computeStrength(clearest[0], clearest[1])) {
+                clearest = sums;
             }
         }
-        Cause cause = Cause.UNKNOWN;
-        if (!overlaps
-                || evidence[0]
-                        >= Math.min(
-                                MIN_EVIDENCE,
-                                MIN_LEAD + Arrays.stream(evidence).skip(1).max().orElse(0))
-                || isNewest(candidates, 0, cohorts, riseMillis)) {
-            cause = Cause.OWN;
-        } else {
-            for (int index = 1; index < evidence.length; index++) {
-                if (evidence[index] >= MIN_EVIDENCE || isNewest(candidates, index, cohorts, riseMillis)) {
-                    cause = Cause.OTHER;
+        double otherEvidence = Arrays.stream(evidence).skip(1).max().orElse(0);
+        if (evidence[0] >= otherEvidence + MIN_LEAD) {
+            return OWN;
+        }
+        boolean explained = otherEvidence >= MIN_EVIDENCE
+                || IntStream.range(1, evidence.length)
+                        .anyMatch(index -> isNewest(candidates, index, cohorts, riseMillis));
+        return new Attribution(explained ? Cause.OTHER : Cause.UNKNOWN, clearest[0], clearest[1]);
+    }
+
+    /** Returns whether one of {@code cohorts} has had this gate's candidate and another since {@code sinceMillis}. */
+    private boolean hasOverlap(List<Exposure> candidates, int[] cohorts, long sinceMillis) {
+        for (int cohort : cohorts) {
+            int cohortId = layout.getCohortId(cohort);
+            for (int index = 1;
+                    index < candidates.size() && exposure.wasAssignedSince(cohortId, sinceMillis);
+                    index++) {
+                if (candidates.get(index).wasAssignedSince(cohortId, sinceMillis)) {
+                    return true;
                 }
             }
         }
-        return new Attribution(cause, clearest[0], clearest[1]);
+        return false;
     }
 
     private long[] listWindowStarts(int scope, int metric) {
         List<Long> times = new ArrayList<>();
         int maxCount = MIN_WINDOW_EVENT_COUNT << (MAX_WINDOW_COUNT - 1);
-        context.eventLog.visitEvents(
-                metric, context.getTimeMillis() - ConcurrentRollouts.LOOKBACK_MILLIS, (timeMillis, cohort, flags) -> {
-                    if ((flags & EventLog.ON_CANDIDATE) != 0
-                            && times.size() < maxCount
-                            && layout.isMember(cohort, scope)) {
-                        times.add(timeMillis);
-                    }
-                });
+        // A busy scope has enough events in a small part of the log.
+        for (long millis = ConcurrentRollouts.LOOKBACK_MILLIS / 64;
+                millis <= ConcurrentRollouts.LOOKBACK_MILLIS && times.size() < maxCount;
+                millis *= 8) {
+            times.clear();
+            context.eventLog.visitEvents(metric, context.getTimeMillis() - millis, (timeMillis, cohort, flags) -> {
+                if ((flags & EventLog.ON_CANDIDATE) != 0 && times.size() < maxCount && layout.isMember(cohort, scope)) {
+                    times.add(timeMillis);
+                }
+            });
+        }
         return LongStream.concat(
                         LongStream.of(context.getTimeMillis() - FLOOD_WINDOW_MILLIS),
                         IntStream.range(0, times.isEmpty() ? 0 : MAX_WINDOW_COUNT)
