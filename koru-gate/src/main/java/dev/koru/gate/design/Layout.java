@@ -42,6 +42,7 @@ public final class Layout {
     private final List<Scope> scopes = new ArrayList<>();
     private final int[][] scopesByCohort;
     private final int[][] allScopesByCohort;
+    private final int[][] pooledScopesByCohort;
     private final int[] sitesByCohort;
     private final int[][] membersByScope;
     private final int[] metricsById;
@@ -97,6 +98,9 @@ public final class Layout {
                                 .sorted()
                                 .toArray())
                         .toArray(int[][]::new);
+        pooledScopesByCohort = Arrays.stream(scopesByCohort)
+                .map(cohortScopes -> Arrays.copyOfRange(cohortScopes, FIRST_POOLED_POSITION, cohortScopes.length))
+                .toArray(int[][]::new);
         sitesByCohort = Arrays.stream(scopesByCohort)
                 .mapToInt(cohortScopes -> cohortScopes[SITE_POSITION])
                 .toArray();
@@ -164,6 +168,11 @@ public final class Layout {
     /** Returns the scopes that contain {@code cohort}, narrowest first, without labels. */
     public int[] getScopes(int cohort) {
         return scopesByCohort[cohort];
+    }
+
+    /** Returns the hardware revision and task of {@code cohort}, and the fleet. */
+    public int[] getPooledScopes(int cohort) {
+        return pooledScopesByCohort[cohort];
     }
 
     public int getSite(int cohort) {

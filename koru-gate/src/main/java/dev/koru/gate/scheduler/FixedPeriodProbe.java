@@ -582,7 +582,7 @@ final class FixedPeriodProbe extends PeriodicProbe implements IncidentProbe {
     private void addTotals(Origin origin, int metric) {
         Period period = experiment.getPeriod();
         double referenceLevel = computeReferenceLevel(origin, metric);
-        // A pooled probe must see what the RepeatDetector saw.
+        // A pooled probe must see what the test of repeats saw.
         boolean withRepeats = context.layout.isPooled(state.getScope());
         for (int row = 0; row < period.getDraw().getDrawnCount(); row++) {
             double recountCount = countRecounts(origin, metric, row);

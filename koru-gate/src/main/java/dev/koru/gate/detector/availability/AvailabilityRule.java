@@ -1,14 +1,10 @@
 package dev.koru.gate.detector.availability;
 
-import dev.koru.gate.design.Layout;
 import dev.koru.gate.detector.Detector;
-import dev.koru.gate.detector.FindingBuffer;
 import dev.koru.gate.state.Assignments;
-import dev.koru.gate.state.Finding;
 import dev.koru.gate.state.RolloutContext;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
@@ -16,7 +12,7 @@ import java.util.stream.IntStream;
  * A rule for cohorts whose robots have stopped. They add no further events, so no test of rates might ever decide. Such a rule
  * applies in every stage, in the watch and in probes.
  */
-public abstract sealed class AvailabilityRule implements Detector
+public abstract sealed class AvailabilityRule extends Detector
         permits CrashRule, ShutdownRule, SilenceRule, StopLoopRule {
     static final long CHECK_INTERVAL_MILLIS = 1000;
 
@@ -31,17 +27,13 @@ public abstract sealed class AvailabilityRule implements Detector
     /** The ratio with which stops are probed. It does not override a freeze window. */
     static final double SUSPECTED_RATIO = 6;
 
-    final RolloutContext context;
-    final FindingBuffer findingBuffer = new FindingBuffer();
-    final Layout layout;
     final Assignments assignments;
 
     private final BitSet changedCohorts = new BitSet();
     private long nextCheckMillis;
 
     AvailabilityRule(RolloutContext context) {
-        this.context = context;
-        layout = context.layout;
+        super(context);
         assignments = context.assignments;
     }
 
@@ -56,12 +48,7 @@ public abstract sealed class AvailabilityRule implements Detector
     }
 
     @Override
-    public final List<Finding> detectFindings() {
-        runChecks();
-        return findingBuffer.drain();
-    }
-
-    private void runChecks() {
+    protected final void runDueTests() {
         if (context.getTimeMillis() < nextCheckMillis) {
             return;
         }

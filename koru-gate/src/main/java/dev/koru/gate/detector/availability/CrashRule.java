@@ -68,7 +68,7 @@ public final class CrashRule extends AvailabilityRule {
                 .toArray();
         for (int scope : layout.listPooledScopes()) {
             if (spansSites(failedCohorts, scope) && isMajority(failedCohorts, scope)) {
-                findingBuffer.add(Finding.ofRule(
+                reportFinding(Finding.ofRule(
                         Evidence.Rule.RULE_CRASH,
                         scope,
                         metric,
@@ -77,7 +77,7 @@ public final class CrashRule extends AvailabilityRule {
             }
         }
         for (int cohort : failedCohorts) {
-            findingBuffer.add(Finding.ofRule(
+            reportFinding(Finding.ofRule(
                     Evidence.Rule.RULE_CRASH,
                     cohort,
                     metric,

@@ -83,8 +83,8 @@ public final class ShutdownRule extends AvailabilityRule {
                         && 2 * streamMembers(cohorts, scope).count()
                                 > context.streamEligible(scope).count())
                 .findFirst();
-        stoppedScope.ifPresent(scope -> findingBuffer.add(
-                Finding.ofStops(scope, layout.findMetric(BuiltInMetrics.SILENCE), SUSPECTED_RATIO, 1)));
+        stoppedScope.ifPresent(scope ->
+                reportFinding(Finding.ofStops(scope, layout.findMetric(BuiltInMetrics.SILENCE), SUSPECTED_RATIO, 1)));
     }
 
     private long getStoppedMillis(int cohort) {

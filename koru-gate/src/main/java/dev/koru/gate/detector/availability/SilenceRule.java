@@ -183,7 +183,7 @@ public final class SilenceRule extends AvailabilityRule {
                                 <= (scope == layout.getFleetScope()
                                         ? MAX_FLEET_SURVIVAL_PROBABILITY
                                         : MAX_CHANCE_PROBABILITY)) {
-                    findingBuffer.add(Finding.ofRule(
+                    reportFinding(Finding.ofRule(
                             Evidence.Rule.RULE_SILENCE,
                             scope,
                             layout.findMetric(BuiltInMetrics.SILENCE),
@@ -266,7 +266,7 @@ public final class SilenceRule extends AvailabilityRule {
             Arrays.stream(lostCohorts)
                     .filter(cohort -> !assignments.isProbed(cohort))
                     .forEach(outages::markSuspected);
-            findingBuffer.add(Finding.ofAnomaly(scope, layout.findMetric(BuiltInMetrics.SILENCE), Cusum.THRESHOLD, 1));
+            reportFinding(Finding.ofAnomaly(scope, layout.findMetric(BuiltInMetrics.SILENCE), Cusum.THRESHOLD, 1));
         }
     }
 
@@ -280,7 +280,7 @@ public final class SilenceRule extends AvailabilityRule {
         if (!isSiteReachable(cohort)) {
             judgeSiteLoss(cohort);
         } else if (hasReachableControl(cohort) && !context.stage.getSchedule().isLast() && attributeLoss(cohort)) {
-            findingBuffer.add(
+            reportFinding(
                     Finding.ofRule(
                             Evidence.Rule.RULE_SILENCE,
                             cohort,

@@ -133,7 +133,7 @@ public final class StopLoopRule extends AvailabilityRule {
                         cohort -> promptCohorts.get(cohort)
                                 ? getLoop(context, cohort).getUncleanRobotCount()
                                 : 0);
-        findingBuffer.add(
+        reportFinding(
                 attributed
                         ? Finding.ofRule(
                                 Evidence.Rule.RULE_CRASH,

@@ -1,9 +1,7 @@
 package dev.koru.gate.detector.canary;
 
 import dev.koru.count.DistinctFilter;
-import dev.koru.gate.design.Layout;
 import dev.koru.gate.detector.Detector;
-import dev.koru.gate.detector.FindingBuffer;
 import dev.koru.gate.state.Finding;
 import dev.koru.gate.state.RolloutContext;
 import java.util.Comparator;
@@ -17,7 +15,7 @@ import java.util.Set;
  * Starts a probe of a canary as soon as it is clearly above its controls. A probe is reversible and spends none of the rollback
  * budget, so this CUSUM test has a far lower threshold than the {@link CohortRule}. It runs while a stage has controls.
  */
-public final class CanaryDetector implements Detector {
+public final class CanaryDetector extends Detector {
     /** A CUSUM test of {@code ratio} times the predicted rate, which raises no alarm before its run has {@code minAgeMillis}. */
     private record Hypothesis(double ratio, long minAgeMillis) {}
 
@@ -69,10 +67,6 @@ public final class CanaryDetector implements Detector {
         }
     }
 
-    private final RolloutContext context;
-    private final FindingBuffer findingBuffer = new FindingBuffer();
-    private final Layout layout;
-
     /** By cohort * metric count + metric. */
     private final Map<Integer, List<Run>> runs = new HashMap<>();
 
@@ -80,8 +74,7 @@ public final class CanaryDetector implements Detector {
     private long nextComparisonMillis;
 
     public CanaryDetector(RolloutContext context) {
-        this.context = context;
-        layout = context.layout;
+        super(context);
     }
 
     /** Adds a counted event that occurred on the candidate, outside a washout. */
@@ -113,12 +106,7 @@ public final class CanaryDetector implements Detector {
     }
 
     @Override
-    public List<Finding> detectFindings() {
-        runTests();
-        return findingBuffer.drain();
-    }
-
-    private void runTests() {
+    protected void runDueTests() {
         if (dueRuns.isEmpty() || context.getTimeMillis() < nextComparisonMillis) {
             return;
         }
@@ -145,7 +133,7 @@ public final class CanaryDetector implements Detector {
             double minExpectedCount = MIN_ESTIMATE_SECONDS
                     * context.getSiteComparison(run.cohort, run.metric).predictRate()
                     * Math.max(1, context.observations.getUsualWorkingCount(run.cohort));
-            findingBuffer.add(Finding.ofAnomaly(
+            reportFinding(Finding.ofAnomaly(
                     run.cohort, run.metric, run.eventCount - 1, Math.max(minExpectedCount, run.expectedCount)));
             restartRun(run);
         }

@@ -1,9 +1,7 @@
 package dev.koru.gate.detector.canary;
 
-import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.StageSchedule;
 import dev.koru.gate.detector.Detector;
-import dev.koru.gate.detector.FindingBuffer;
 import dev.koru.gate.state.Finding;
 import dev.koru.gate.state.RawEventLog;
 import dev.koru.gate.state.RolloutContext;
@@ -25,7 +23,7 @@ import java.util.stream.IntStream;
  * must be affected, which a blocked aisle does not do. And the control cohorts take the same test: a canary must exceed the
  * worst of them by a margin, so a fleet with more local trouble gets a higher threshold.
  */
-public final class CohortRule implements Detector {
+public final class CohortRule extends Detector {
     /** The events per expected event at which the statistic neither gains nor loses. */
     private static final double BREAK_EVEN_RATIO = 3.5;
 
@@ -92,9 +90,6 @@ public final class CohortRule implements Detector {
         }
     }
 
-    private final RolloutContext context;
-    private final FindingBuffer findingBuffer = new FindingBuffer();
-    private final Layout layout;
     private final int metricCount;
 
     /** Both by cohort * metric count + metric. */
@@ -106,8 +101,7 @@ public final class CohortRule implements Detector {
     private boolean complete;
 
     public CohortRule(RolloutContext context) {
-        this.context = context;
-        layout = context.layout;
+        super(context);
         metricCount = layout.getIncidentMetricCount();
         worstControlScores = new double[metricCount];
     }
@@ -119,12 +113,7 @@ public final class CohortRule implements Detector {
     }
 
     @Override
-    public List<Finding> detectFindings() {
-        runTests();
-        return findingBuffer.drain();
-    }
-
-    private void runTests() {
+    protected void runDueTests() {
         if (stageIndex != context.stage.getIndex() || !complete) {
             startTests();
         }
@@ -222,10 +211,10 @@ public final class CohortRule implements Detector {
         SiteComparison.Result run = state.site.compareSince(state.runTotals);
         if (!isSaturated(state, run)
                 && new RiseAttribution(context, comparison, state.metric).needsProbe(state.cohort)) {
-            findingBuffer.add(Finding.ofAnomaly(state.cohort, state.metric, run.observedCount(), run.expectedCount()));
+            reportFinding(Finding.ofAnomaly(state.cohort, state.metric, run.observedCount(), run.expectedCount()));
             restartRun(state);
         } else {
-            findingBuffer.add(Finding.ofRule(
+            reportFinding(Finding.ofRule(
                     Evidence.Rule.RULE_COHORT,
                     state.cohort,
                     state.metric,

@@ -4,7 +4,6 @@ import dev.koru.gate.design.ErrorBudget;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.StageSchedule;
 import dev.koru.gate.design.Tolerances;
-import dev.koru.gate.detector.FindingBuffer;
 import dev.koru.gate.experiment.CountSample;
 import dev.koru.gate.experiment.Draw;
 import dev.koru.gate.experiment.FirstEventBet;
@@ -25,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -92,7 +92,7 @@ final class DrawInterimTests {
     }
 
     private final RolloutContext context;
-    private final FindingBuffer findingBuffer;
+    private final Consumer<Finding> reporter;
     private final int stageIndex;
     private final int currentStageIndex;
     private final BitSet omittedRows = new BitSet();
@@ -108,9 +108,9 @@ final class DrawInterimTests {
     private long nextLookMillis;
     private long pauseEndMillis;
 
-    DrawInterimTests(RolloutContext context, FindingBuffer findingBuffer, int stageIndex, Origin origin) {
+    DrawInterimTests(RolloutContext context, Consumer<Finding> reporter, int stageIndex, Origin origin) {
         this.context = context;
-        this.findingBuffer = findingBuffer;
+        this.reporter = reporter;
         this.stageIndex = stageIndex;
         this.origin = origin;
         experiment = context.stage.getDraws().get(stageIndex);
@@ -159,9 +159,8 @@ final class DrawInterimTests {
         if (!isTested(row, inWashout)) {
             return;
         }
-        int[] scopes = context.layout.getScopes(cohort);
-        for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
-            ScopeTest test = testsByScopeAndMetric[getTestIndex(scopes[position], metric)];
+        for (int scope : context.layout.getPooledScopes(cohort)) {
+            ScopeTest test = testsByScopeAndMetric[getTestIndex(scope, metric)];
             if (test != null) {
                 test.armCounts[period.getDraw().isCanary(row) ? 1 : 0]++;
                 if (test.bets != null
@@ -285,7 +284,7 @@ final class DrawInterimTests {
 
     private void raiseAlarm(ScopeTest test, long startMillis) {
         int scope = new RateComparison(context, test.metric, startMillis, cohort -> 1).narrowScope(test.scope);
-        findingBuffer.add(Finding.ofExperiment(Evidence.Rule.RULE_LOOK, scope, test.metric, experiment));
+        reporter.accept(Finding.ofExperiment(Evidence.Rule.RULE_LOOK, scope, test.metric, experiment));
         pauseEndMillis = context.getTimeMillis() + ALARM_PAUSE_FACTOR * context.layout.getScanPauseMillis();
     }
 

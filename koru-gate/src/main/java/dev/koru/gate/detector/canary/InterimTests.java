@@ -3,30 +3,25 @@ package dev.koru.gate.detector.canary;
 import dev.koru.count.IncidentKind;
 import dev.koru.count.PartitionCounter;
 import dev.koru.gate.detector.Detector;
-import dev.koru.gate.detector.FindingBuffer;
 import dev.koru.gate.experiment.Origin;
 import dev.koru.gate.state.EventLog;
-import dev.koru.gate.state.Finding;
 import dev.koru.gate.state.RolloutContext;
 import dev.koru.protocol.BuiltInMetrics;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Logs the rollout's events, and keeps one {@link DrawInterimTests} for each stage draw that is counting. */
-public final class InterimTests implements Detector {
+public final class InterimTests extends Detector {
     private static final long RECOUNT_INTERVAL_MILLIS = 60_000;
 
-    private final RolloutContext context;
-    private final FindingBuffer findingBuffer = new FindingBuffer();
     private final @Nullable DrawInterimTests[] draws;
 
     /** By metric and cohort. */
     private final long[][] nextRecountMillis;
 
     public InterimTests(RolloutContext context) {
-        this.context = context;
-        draws = new DrawInterimTests[context.layout.getSpec().getStagesCount()];
-        nextRecountMillis = new long[context.layout.getIncidentMetricCount()][context.layout.getCohortCount()];
+        super(context);
+        draws = new DrawInterimTests[layout.getSpec().getStagesCount()];
+        nextRecountMillis = new long[layout.getIncidentMetricCount()][layout.getCohortCount()];
     }
 
     public void addEvent(int cohort, int metric, IncidentKind kind, boolean onCandidate, boolean inWashout) {
@@ -61,18 +56,13 @@ public final class InterimTests implements Detector {
     private boolean precedesSwitch(int cohort, int metric, boolean onCandidate) {
         // A robot that stops at the switch sent its last summary up to a second before.
         return !onCandidate
-                && context.layout.getMetricId(metric) == BuiltInMetrics.SILENCE
+                && layout.getMetricId(metric) == BuiltInMetrics.SILENCE
                 && context.assignments.getMillisSinceSwitch(cohort) < PartitionCounter.SILENCE_TIMEOUT_MILLIS - 1000;
     }
 
-    @Override
-    public List<Finding> detectFindings() {
-        runDueLooks();
-        return findingBuffer.drain();
-    }
-
     /** Starts and ends looks to match the stages' draws, and runs those that are due. */
-    private void runDueLooks() {
+    @Override
+    protected void runDueTests() {
         for (int stageIndex = 0; stageIndex < draws.length; stageIndex++) {
             Origin origin = context.stage.getDraws().get(stageIndex).findOrigin();
             DrawInterimTests draw = draws[stageIndex];
@@ -81,7 +71,7 @@ public final class InterimTests implements Detector {
                             && context.stage.getRecord().getUndrawn())) {
                 draws[stageIndex] = null;
             } else if (draw == null || !draw.isCurrent(origin)) {
-                draws[stageIndex] = new DrawInterimTests(context, findingBuffer, stageIndex, origin);
+                draws[stageIndex] = new DrawInterimTests(context, this::reportFinding, stageIndex, origin);
             } else {
                 draw.runDueLooks();
             }

@@ -2,11 +2,9 @@ package dev.koru.gate.detector.canary;
 
 import dev.koru.count.IncidentKind;
 import dev.koru.count.RobotGauge;
-import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.StageSchedule;
 import dev.koru.gate.detector.Cusum;
 import dev.koru.gate.detector.Detector;
-import dev.koru.gate.detector.FindingBuffer;
 import dev.koru.gate.state.EventLog;
 import dev.koru.gate.state.Finding;
 import dev.koru.gate.state.RolloutContext;
@@ -29,7 +27,7 @@ import java.util.stream.IntStream;
  * draw of k canaries cannot give a p-value below their share to the power of k, whereas a {@link RateComparison} gains from every
  * event. Its error rate depends on its model of the noise, so it only runs in stages with few canaries.
  */
-public final class RateRule implements Detector {
+public final class RateRule extends Detector {
     private static final int MIN_AVERAGED_CANARY_COUNT = 15;
     private static final double MAX_SMALL_FRACTION = 0.25;
 
@@ -97,9 +95,6 @@ public final class RateRule implements Detector {
         }
     }
 
-    private final RolloutContext context;
-    private final FindingBuffer findingBuffer = new FindingBuffer();
-    private final Layout layout;
     private final int metricCount;
 
     // Both by scope * metric count + metric.
@@ -115,8 +110,7 @@ public final class RateRule implements Detector {
     private boolean active;
 
     public RateRule(RolloutContext context) {
-        this.context = context;
-        layout = context.layout;
+        super(context);
         metricCount = layout.getIncidentMetricCount();
     }
 
@@ -128,9 +122,7 @@ public final class RateRule implements Detector {
             context.recountLog.addEvent(
                     metric, context.getTimeMillis(), cohort, onCandidate ? EventLog.ON_CANDIDATE : 0);
         } else if (active && onCandidate && !inWashout) {
-            int[] scopes = layout.getScopes(cohort);
-            for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
-                int scope = scopes[position];
+            for (int scope : layout.getPooledScopes(cohort)) {
                 Test test = tests.computeIfAbsent(scope * metricCount + metric, index -> new Test(scope, metric));
                 test.recentMillis[test.eventCount++ % ONSET_CANDIDATE_COUNT] = context.getTimeMillis();
                 changedTests.add(test);
@@ -139,12 +131,7 @@ public final class RateRule implements Detector {
     }
 
     @Override
-    public List<Finding> detectFindings() {
-        runTests();
-        return findingBuffer.drain();
-    }
-
-    private void runTests() {
+    protected void runDueTests() {
         if (stageIndex != context.stage.getIndex()) {
             startStage();
         }
@@ -234,7 +221,7 @@ public final class RateRule implements Detector {
     }
 
     private void raiseAlarm(int scope, int metric) {
-        findingBuffer.add(Finding.ofRule(
+        reportFinding(Finding.ofRule(
                 Evidence.Rule.RULE_RATE,
                 scope,
                 metric,
@@ -386,7 +373,7 @@ public final class RateRule implements Detector {
             raiseAlarm(scope, test.metric);
         } else if (onsetMillis > test.anomalyMillis && !awaitsConfirmation) {
             test.anomalyMillis = context.getTimeMillis();
-            findingBuffer.add(Finding.ofAnomaly(
+            reportFinding(Finding.ofAnomaly(
                     suspected,
                     test.metric,
                     comparison.getObservedCount(suspected),

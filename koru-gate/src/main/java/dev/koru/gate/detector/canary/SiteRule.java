@@ -1,9 +1,7 @@
 package dev.koru.gate.detector.canary;
 
 import dev.koru.count.RobotGauge;
-import dev.koru.gate.design.Layout;
 import dev.koru.gate.detector.Detector;
-import dev.koru.gate.detector.FindingBuffer;
 import dev.koru.gate.detector.ShareCusum;
 import dev.koru.gate.state.Finding;
 import dev.koru.gate.state.RolloutContext;
@@ -18,7 +16,7 @@ import java.util.Set;
  * Rolls back a site whose canaries have several times the rate of its controls. A shock at the site reaches both arms, and the
  * worst canary is left out, so the rise must be on at least two. Without this rule, only a probe could decide.
  */
-public final class SiteRule implements Detector {
+public final class SiteRule extends Detector {
     /** The log likelihood ratio of ten times the rate to twice the rate, with the worst canary and without it. */
     private static final double THRESHOLD = 9;
 
@@ -37,9 +35,6 @@ public final class SiteRule implements Detector {
         int eventCount;
     }
 
-    private final RolloutContext context;
-    private final FindingBuffer findingBuffer = new FindingBuffer();
-    private final Layout layout;
     private final int metricCount;
 
     // Both by site * metric count + metric.
@@ -49,8 +44,7 @@ public final class SiteRule implements Detector {
     private long nextTestMillis;
 
     public SiteRule(RolloutContext context) {
-        this.context = context;
-        layout = context.layout;
+        super(context);
         metricCount = layout.getIncidentMetricCount();
     }
 
@@ -73,12 +67,7 @@ public final class SiteRule implements Detector {
     }
 
     @Override
-    public List<Finding> detectFindings() {
-        runTests();
-        return findingBuffer.drain();
-    }
-
-    private void runTests() {
+    protected void runDueTests() {
         if (dueTests.isEmpty() || context.getTimeMillis() < nextTestMillis) {
             return;
         }
@@ -91,7 +80,7 @@ public final class SiteRule implements Detector {
             int site = index / metricCount;
             int metric = index % metricCount;
             if (computeEvidence(site, metric) >= THRESHOLD) {
-                findingBuffer.add(Finding.ofRule(
+                reportFinding(Finding.ofRule(
                         Evidence.Rule.RULE_RATE,
                         site,
                         metric,

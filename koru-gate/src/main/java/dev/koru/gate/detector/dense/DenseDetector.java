@@ -3,7 +3,6 @@ package dev.koru.gate.detector.dense;
 import dev.koru.count.MetricSums;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.Tolerances;
-import dev.koru.gate.detector.FindingBuffer;
 import dev.koru.gate.experiment.DenseArms;
 import dev.koru.gate.experiment.DenseBaselines;
 import dev.koru.gate.state.Assignments.Arm;
@@ -13,6 +12,7 @@ import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.MetricDefinition;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +93,7 @@ final class DenseDetector {
     }
 
     private final RolloutContext context;
-    private final FindingBuffer findingBuffer;
+    private final Consumer<Finding> reporter;
     private final Layout layout;
     private final int metric;
     private final int metricId;
@@ -115,9 +115,9 @@ final class DenseDetector {
 
     private @Nullable DenseSnapshot deferredSnapshot;
 
-    DenseDetector(RolloutContext context, FindingBuffer findingBuffer, int metric) {
+    DenseDetector(RolloutContext context, Consumer<Finding> reporter, int metric) {
         this.context = context;
-        this.findingBuffer = findingBuffer;
+        this.reporter = reporter;
         this.metric = metric;
         layout = context.layout;
         definition = layout.getMetric(metric);
@@ -127,9 +127,8 @@ final class DenseDetector {
                 .mapToObj(scope -> new State())
                 .toArray(State[]::new);
         classIndexes = layout.streamCohorts()
-                .flatMap(cohort -> IntStream.of(0, 1)
-                        .map(offset -> layout.getScopes(cohort)[Layout.FIRST_POOLED_POSITION + offset]
-                                - layout.getFirstPooledScope()))
+                .flatMap(cohort -> Arrays.stream(layout.getPooledScopes(cohort), 0, 2))
+                .map(scope -> scope - layout.getFirstPooledScope())
                 .toArray();
         numerators = new double[layout.getCohortCount()];
         denominators = new double[numerators.length];
@@ -151,7 +150,7 @@ final class DenseDetector {
             State state = states[scope - layout.getFirstPooledScope()];
             if (updateScore(state) && isWorthProbing(scope, state, arms)) {
                 if (!fleetSuspected) {
-                    findingBuffer.add(Finding.ofAnomaly(scope, metric, state.candidate.getRunRatio(), 1));
+                    reporter.accept(Finding.ofAnomaly(scope, metric, state.candidate.getRunRatio(), 1));
                 }
                 fleetSuspected |= scope == layout.getFleetScope();
                 state.score = 0;
@@ -243,7 +242,7 @@ final class DenseDetector {
         if (change.isBeyondCountingNoise()
                 && DenseDemandFilter.isBeyondLocalDemand(definition, change.getRatio(), true, sites)
                 && DenseProbeBudget.allowsProbe(context, anomaly, true)) {
-            findingBuffer.add(anomaly);
+            reporter.accept(anomaly);
         }
     }
 

@@ -3,10 +3,8 @@ package dev.koru.gate.detector.dense;
 import dev.koru.count.CohortCounts;
 import dev.koru.count.RobotGauge;
 import dev.koru.gate.detector.Detector;
-import dev.koru.gate.detector.FindingBuffer;
 import dev.koru.gate.state.Assignments;
 import dev.koru.gate.state.Assignments.Arm;
-import dev.koru.gate.state.Finding;
 import dev.koru.gate.state.RolloutContext;
 import dev.koru.gate.state.ScopeMapping;
 import dev.koru.protocol.BuiltInMetrics;
@@ -16,13 +14,11 @@ import java.util.BitSet;
 import java.util.List;
 
 /** Feeds the {@link DenseDetector}, the {@link DenseLevelDetector} and the {@link DenseSwitchCheck}s of each dense metric. */
-public final class DenseDetectors implements Detector {
+public final class DenseDetectors extends Detector {
     private static final long INTERVAL_MILLIS = 10_000;
     private static final double MAX_PUBLICATION_DELAY_SECONDS = 4;
     private static final double MIN_SWITCHED_SHARE = 0.8;
 
-    private final RolloutContext context;
-    private final FindingBuffer findingBuffer = new FindingBuffer();
     private final DenseDetector[] detectors;
     private final DenseLevelDetector[] levelDetectors;
     /** The model that each cohort has settled on; {@link Arm#NONE} during a probe, a switch or a washout. */
@@ -37,14 +33,14 @@ public final class DenseDetectors implements Detector {
     private long nextWindowMillis;
 
     public DenseDetectors(RolloutContext context) {
-        this.context = context;
-        detectors = Arrays.stream(context.layout.listDenseMetrics())
-                .mapToObj(metric -> new DenseDetector(context, findingBuffer, metric))
+        super(context);
+        detectors = Arrays.stream(layout.listDenseMetrics())
+                .mapToObj(metric -> new DenseDetector(context, this::reportFinding, metric))
                 .toArray(DenseDetector[]::new);
-        levelDetectors = Arrays.stream(context.layout.listDenseMetrics())
-                .mapToObj(metric -> new DenseLevelDetector(context, findingBuffer, metric))
+        levelDetectors = Arrays.stream(layout.listDenseMetrics())
+                .mapToObj(metric -> new DenseLevelDetector(context, this::reportFinding, metric))
                 .toArray(DenseLevelDetector[]::new);
-        arms = new Arm[context.layout.getCohortCount()];
+        arms = new Arm[layout.getCohortCount()];
         reportedSeconds = new double[arms.length];
         Arrays.fill(arms, Arm.NONE);
         changedCohorts.set(0, arms.length);
@@ -64,12 +60,7 @@ public final class DenseDetectors implements Detector {
     }
 
     @Override
-    public List<Finding> detectFindings() {
-        finishDueInterval();
-        return findingBuffer.drain();
-    }
-
-    private void finishDueInterval() {
+    protected void runDueTests() {
         if (context.getTimeMillis() < nextIntervalMillis) {
             return;
         }
@@ -103,9 +94,9 @@ public final class DenseDetectors implements Detector {
             return;
         }
         Arm[] previousArms = arms.clone();
-        Arrays.stream(context.layout.listDenseMetrics())
-                .forEach(
-                        metric -> switchChecks.add(new DenseSwitchCheck(context, findingBuffer, metric, previousArms)));
+        Arrays.stream(layout.listDenseMetrics())
+                .forEach(metric ->
+                        switchChecks.add(new DenseSwitchCheck(context, this::reportFinding, metric, previousArms)));
     }
 
     /** Returns the arms without the cohorts that have just reported a backlog, which would outweigh the interval's own data. */
@@ -115,7 +106,7 @@ public final class DenseDetectors implements Detector {
         Arm[] timelyArms = arms.clone();
         for (int cohort = 0; cohort < arms.length; cohort++) {
             double seconds = context.observations.getSums(cohort).getDenominator(BuiltInMetrics.WORKING_SHARE);
-            if (seconds - reportedSeconds[cohort] > maxSeconds * context.layout.getRobotCount(cohort)) {
+            if (seconds - reportedSeconds[cohort] > maxSeconds * layout.getRobotCount(cohort)) {
                 timelyArms[cohort] = Arm.NONE;
             }
             reportedSeconds[cohort] = seconds;

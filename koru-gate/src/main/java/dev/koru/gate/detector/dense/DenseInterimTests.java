@@ -4,7 +4,6 @@ import dev.koru.count.RobotGauge;
 import dev.koru.gate.design.ErrorBudget;
 import dev.koru.gate.design.Tolerances;
 import dev.koru.gate.detector.Detector;
-import dev.koru.gate.detector.FindingBuffer;
 import dev.koru.gate.experiment.DenseArms;
 import dev.koru.gate.experiment.Draw;
 import dev.koru.gate.experiment.Observations.Field;
@@ -23,7 +22,6 @@ import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.MetricDefinition;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.Set;
@@ -39,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * one that the harm is within the limit. Wider stages have none, because their controls take over the work that the
  * canaries lose, which exaggerates a tolerated loss.
  */
-public final class DenseInterimTests implements Detector {
+public final class DenseInterimTests extends Detector {
     private static final double FIRST_LOOK_MILLIS = 10_000;
     private static final double LOOK_GROWTH = 1.5;
     private static final int LOOK_COUNT = 15;
@@ -75,8 +73,6 @@ public final class DenseInterimTests implements Detector {
     /** A break lasts minutes, so a robot's working share is as precise as this many events, however many seconds it has. */
     private static final double EVENTS_PER_WORKING_ROBOT = 5;
 
-    private final RolloutContext context;
-    private final FindingBuffer findingBuffer = new FindingBuffer();
     private final Set<Integer> passedMetrics = new TreeSet<>();
 
     /** The metrics that were beyond their limits at the last look. They hold the stage until a probe has tested them. */
@@ -104,16 +100,11 @@ public final class DenseInterimTests implements Detector {
     private long workedMillis;
 
     public DenseInterimTests(RolloutContext context) {
-        this.context = context;
+        super(context);
     }
 
     @Override
-    public List<Finding> detectFindings() {
-        runDueLooks();
-        return findingBuffer.drain();
-    }
-
-    private void runDueLooks() {
+    protected void runDueTests() {
         Experiment experiment = context.stage.getExperiment();
         Origin origin = experiment.findDenseOrigin();
         if (!Objects.equals(origin, lookedOrigin)) {
@@ -154,11 +145,11 @@ public final class DenseInterimTests implements Detector {
             lookCount++;
         }
         boolean paused = hasRecentPause(experiment.getPeriod(), origin);
-        for (int metric : context.layout.listDenseMetrics()) {
+        for (int metric : layout.listDenseMetrics()) {
             suspectedMetrics.clear(metric);
             boolean ranked = false;
             // A shorter exposure lowers a cohort's rank by itself, because more of its counts are 0.
-            boolean comparable = !paused || context.layout.getMetricId(metric) == BuiltInMetrics.WORKING_SHARE;
+            boolean comparable = !paused || layout.getMetricId(metric) == BuiltInMetrics.WORKING_SHARE;
             if (comparable
                     && experiment.getPeriod().hasCanaryBaseline(metric)
                     && computePauseFactor(origin, metric) > 0) {
@@ -172,20 +163,20 @@ public final class DenseInterimTests implements Detector {
                 testLimit(experiment, sample, metric, origin, random);
                 ranked = canJudge(sample);
             }
-            if (context.layout.getMetric(metric).getKind() == MetricDefinition.Kind.KIND_VALUES) {
+            if (layout.getMetric(metric).getKind() == MetricDefinition.Kind.KIND_VALUES) {
                 testUnrankedValues(experiment, origin, metric, ranked);
             }
         }
     }
 
     private void testUnrankedValues(Experiment experiment, Origin origin, int metric, boolean ranked) {
-        double limit = Tolerances.getLimitRatio(context.layout.getMetric(metric), context.stage.getIndex() == 0);
+        double limit = Tolerances.getLimitRatio(layout.getMetric(metric), context.stage.getIndex() == 0);
         IntPredicate tested = cohort -> !context.assignments.isExcluded(cohort);
         OptionalDouble ratio = UnrankedValues.findExcessRatio(experiment.getPeriod(), origin, metric, limit, tested);
         openRareMetrics.clear(metric);
         exceededRareMetrics.clear(metric);
         exceededUnrankedMetrics.set(metric, ratio.isPresent());
-        if (!ranked && ratio.isEmpty() && context.layout.getMetricId(metric) != BuiltInMetrics.WORKING_SHARE) {
+        if (!ranked && ratio.isEmpty() && layout.getMetricId(metric) != BuiltInMetrics.WORKING_SHARE) {
             RareValues values = new RareValues(experiment.getPeriod(), origin, metric, tested);
             ratio = workedMillis >= getTimeoutMillis() ? values.findExcessRatio(limit) : ratio;
             openRareMetrics.set(metric, values.awaitsValues(context.getTimeMillis() - origin.getTimeMillis()));
@@ -196,8 +187,8 @@ public final class DenseInterimTests implements Detector {
 
     private void raiseAnomaly(Experiment experiment, int metric, double ratio) {
         suspectedMetrics.set(metric);
-        findingBuffer.add(new Finding(
-                Evidence.Rule.RULE_DETECTOR, context.layout.getFleetScope(), metric, ratio, 1, experiment, ""));
+        reportFinding(
+                new Finding(Evidence.Rule.RULE_DETECTOR, layout.getFleetScope(), metric, ratio, 1, experiment, ""));
     }
 
     /** Starts the stage's counting, and saves which metrics have passed. */
@@ -237,13 +228,13 @@ public final class DenseInterimTests implements Detector {
 
     /** Returns the metrics for whose data the stage still waits. */
     public IntStream streamPendingMetrics() {
-        return Arrays.stream(context.layout.listDenseMetrics())
+        return Arrays.stream(layout.listDenseMetrics())
                 .filter(metric -> hasLooks() && !exceededRareMetrics.get(metric) && isPending(metric));
     }
 
     /** Returns the metrics that hold the stage for as long as the canaries' values are beyond their limits. */
     public IntStream streamExceededMetrics() {
-        return Arrays.stream(context.layout.listDenseMetrics())
+        return Arrays.stream(layout.listDenseMetrics())
                 .filter(metric -> hasLooks()
                         && (exceededRareMetrics.get(metric)
                                 || (exceededUnrankedMetrics.get(metric)
@@ -259,12 +250,12 @@ public final class DenseInterimTests implements Detector {
         }
         // Whether the canaries send a value that they never sent before is known once a look has seen them work.
         return (double) workedMillis < FIRST_LOOK_MILLIS
-                && context.layout.getMetric(metric).getKind() == MetricDefinition.Kind.KIND_VALUES;
+                && layout.getMetric(metric).getKind() == MetricDefinition.Kind.KIND_VALUES;
     }
 
     /** Returns the working share, relative to the usual one, of a robot that only paused after its switch; 1 for other metrics. */
     private double computePauseFactor(Origin origin, int metric) {
-        if (context.layout.getMetricId(metric) != BuiltInMetrics.WORKING_SHARE) {
+        if (layout.getMetricId(metric) != BuiltInMetrics.WORKING_SHARE) {
             return 1;
         }
         // Sums arrive in batches, so they can cover less than the elapsed time.
@@ -343,17 +334,16 @@ public final class DenseInterimTests implements Detector {
             return;
         }
         // Each switch of a probe can add a pause, and pauseFactor allows for one.
-        if (canaryProbed && context.layout.getMetricId(metric) == BuiltInMetrics.WORKING_SHARE) {
+        if (canaryProbed && layout.getMetricId(metric) == BuiltInMetrics.WORKING_SHARE) {
             return;
         }
         Draw draw = experiment.getPeriod().getDraw();
-        int[] scores = sample.computeScores(
-                pauseFactor * Tolerances.getToleratedRatio(context.layout.getMetric(metric)), 1, random);
+        int[] scores =
+                sample.computeScores(pauseFactor * Tolerances.getToleratedRatio(layout.getMetric(metric)), 1, random);
         int[] canaryRows =
                 IntStream.range(0, draw.getDrawnCount()).filter(draw::isCanary).toArray();
-        for (int scope : context.layout.listPooledScopes()) {
-            IntUnaryOperator memberScore =
-                    row -> context.layout.isMember(draw.getCohorts()[row], scope) ? scores[row] : 0;
+        for (int scope : layout.listPooledScopes()) {
+            IntUnaryOperator memberScore = row -> layout.isMember(draw.getCohorts()[row], scope) ? scores[row] : 0;
             int[] canaryScores = Arrays.stream(canaryRows)
                     .map(memberScore)
                     .filter(score -> score != 0)
@@ -364,7 +354,7 @@ public final class DenseInterimTests implements Detector {
                                     .map(memberScore)
                                     .toArray())
                             <= getLevel(scope, metric)) {
-                findingBuffer.add(Finding.ofExperiment(Evidence.Rule.RULE_LOOK, scope, metric, experiment));
+                reportFinding(Finding.ofExperiment(Evidence.Rule.RULE_LOOK, scope, metric, experiment));
                 return;
             }
         }
@@ -395,11 +385,11 @@ public final class DenseInterimTests implements Detector {
 
     private void testLimit(
             Experiment experiment, RankSample sample, int metric, Origin origin, RandomGenerator random) {
-        long elapsedMillis = context.layout.getMetricId(metric) == BuiltInMetrics.WORKING_SHARE
+        long elapsedMillis = layout.getMetricId(metric) == BuiltInMetrics.WORKING_SHARE
                 ? context.getTimeMillis() - origin.getTimeMillis()
                 : workedMillis;
-        int fleet = context.layout.getFleetScope();
-        MetricDefinition definition = context.layout.getMetric(metric);
+        int fleet = layout.getFleetScope();
+        MetricDefinition definition = layout.getMetric(metric);
         boolean timedOut = elapsedMillis >= getTimeoutMillis();
         if (!canJudge(sample)) {
             if (timedOut) {

@@ -3,7 +3,6 @@ package dev.koru.gate.detector.dense;
 import dev.koru.count.MetricSums;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.Tolerances;
-import dev.koru.gate.detector.FindingBuffer;
 import dev.koru.gate.experiment.DenseArms;
 import dev.koru.gate.state.Assignments.Arm;
 import dev.koru.gate.state.Finding;
@@ -11,6 +10,7 @@ import dev.koru.gate.state.RolloutContext;
 import dev.koru.gate.state.ScopeMapping;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.MetricDefinition;
+import java.util.function.Consumer;
 
 /**
  * Raises an anomaly when one dense metric stays worse than its history for hours, in a scope of any size. At one site, a
@@ -37,7 +37,7 @@ final class DenseLevelDetector {
     private static final double MIN_WINDOW_EVENT_COUNT = 25;
 
     private final RolloutContext context;
-    private final FindingBuffer findingBuffer;
+    private final Consumer<Finding> reporter;
     private final Layout layout;
     private final int metric;
     private final MetricDefinition definition;
@@ -54,9 +54,9 @@ final class DenseLevelDetector {
     private final double[] windowExpected;
     private final double[] windowEventCounts;
 
-    DenseLevelDetector(RolloutContext context, FindingBuffer findingBuffer, int metric) {
+    DenseLevelDetector(RolloutContext context, Consumer<Finding> reporter, int metric) {
         this.context = context;
-        this.findingBuffer = findingBuffer;
+        this.reporter = reporter;
         this.metric = metric;
         layout = context.layout;
         definition = layout.getMetric(metric);
@@ -110,7 +110,7 @@ final class DenseLevelDetector {
             if (!alarmRaised
                     && gain > 0
                     && scores[scope] >= getThreshold(scope) * Math.pow(BACKOFF, alarmCounts[scope])) {
-                findingBuffer.add(Finding.ofAnomaly(scope, metric, ratio, 1));
+                reporter.accept(Finding.ofAnomaly(scope, metric, ratio, 1));
                 scores[scope] = 0;
                 alarmCounts[scope]++;
                 alarmRaised = true;

@@ -1,7 +1,6 @@
 package dev.koru.gate.detector.dense;
 
 import dev.koru.gate.design.Layout;
-import dev.koru.gate.detector.FindingBuffer;
 import dev.koru.gate.state.Assignments.Arm;
 import dev.koru.gate.state.Finding;
 import dev.koru.gate.state.RolloutContext;
@@ -11,6 +10,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Raises an anomaly when one dense metric of a site or cohort is grossly worse a quarter of an hour after a wide stage gave it
@@ -22,7 +22,7 @@ final class DenseSwitchCheck {
     /** Bounds the switches that a change in the demand of a whole class causes. */
     private static final int COHORTS_PER_ALARM = 100;
 
-    private final FindingBuffer findingBuffer;
+    private final Consumer<Finding> reporter;
     private final Layout layout;
     private final int metric;
     private final MetricDefinition definition;
@@ -30,8 +30,8 @@ final class DenseSwitchCheck {
     private final Arm[] previousArms;
 
     /** {@code previousArms} has the model of each cohort before the stage. */
-    DenseSwitchCheck(RolloutContext context, FindingBuffer findingBuffer, int metric, Arm[] previousArms) {
-        this.findingBuffer = findingBuffer;
+    DenseSwitchCheck(RolloutContext context, Consumer<Finding> reporter, int metric, Arm[] previousArms) {
+        this.reporter = reporter;
         this.metric = metric;
         this.previousArms = previousArms;
         layout = context.layout;
@@ -74,7 +74,7 @@ final class DenseSwitchCheck {
         anomalies.stream()
                 .sorted(Comparator.comparingDouble(anomaly -> -computeSeverity(anomaly.getRatio())))
                 .limit(2 + layout.getCohortCount() / COHORTS_PER_ALARM)
-                .forEach(findingBuffer::add);
+                .forEach(reporter);
         return true;
     }
 

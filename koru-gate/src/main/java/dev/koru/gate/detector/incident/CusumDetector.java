@@ -6,7 +6,6 @@ import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.Tolerances;
 import dev.koru.gate.detector.Cusum;
 import dev.koru.gate.detector.Detector;
-import dev.koru.gate.detector.FindingBuffer;
 import dev.koru.gate.detector.canary.CohortRule;
 import dev.koru.gate.detector.canary.SiteRule;
 import dev.koru.gate.state.EventLog;
@@ -27,7 +26,7 @@ import java.util.stream.IntStream;
  * Finds what the {@link PosteriorDetector} does not: silence and crashes, by a test that reacts to single events, and small, late
  * or concentrated rises, by tests of windows. All compare with baselines, so they can only start probes.
  */
-public final class CusumDetector implements Detector {
+public final class CusumDetector extends Detector {
     public static final long WINDOW_MILLIS = 240_000;
 
     /** A rate may exceed its baseline by this factor. */
@@ -56,17 +55,17 @@ public final class CusumDetector implements Detector {
         float largestSiteRate;
     }
 
-    private final RolloutContext context;
-    private final FindingBuffer findingBuffer = new FindingBuffer();
-    private final Layout layout;
     private final GrossHarmRule grossHarm;
     private final CohortRule cohortRule;
     private final SiteRule siteRule;
     private final int metricCount;
+
+    /** Silence and crashes. */
+    private final int[] fastMetrics;
+
     private final ScopeState[] detectors;
     private final SiteRates siteRates;
     private final WindowCusum slow;
-    private final RepeatDetector repeats;
     private final MildRiseDetector mildRises;
     private final ObstructionFilter obstructions;
 
@@ -83,19 +82,19 @@ public final class CusumDetector implements Detector {
     private final double[] windowSeconds;
 
     public CusumDetector(RolloutContext context, GrossHarmRule grossHarm, CohortRule cohortRule, SiteRule siteRule) {
+        super(context);
         this.siteRule = siteRule;
         this.cohortRule = cohortRule;
-        this.context = context;
         this.grossHarm = grossHarm;
-        layout = context.layout;
         metricCount = layout.getIncidentMetricCount();
+        fastMetrics =
+                IntStream.range(0, metricCount).filter(layout::isAvailability).toArray();
         detectors = IntStream.range(0, layout.getScopeCount() * metricCount)
                 .mapToObj(index -> new ScopeState())
                 .toArray(ScopeState[]::new);
         siteRates = new SiteRates(layout);
         slow = new WindowCusum(layout, context.baselines);
-        repeats = new RepeatDetector(context, findingBuffer);
-        mildRises = new MildRiseDetector(context, findingBuffer);
+        mildRises = new MildRiseDetector(context, this::reportFinding);
         obstructions = new ObstructionFilter(context);
         toleratedRatios = layout.getSpec().getMetricsList().stream()
                 .mapToDouble(Tolerances::getToleratedRatio)
@@ -112,7 +111,6 @@ public final class CusumDetector implements Detector {
             detector.fast = previous.detectors[index].fast;
         }
         slow.inheritScores(previous.slow, mapping);
-        repeats.inheritScores(previous.repeats, mapping);
         mildRises.inheritScores(previous.mildRises, mapping);
         previous.layout.streamCohorts().forEach(previous::readWorkingTime);
         mapping.copyCohorts(previous.windowSeconds, windowSeconds);
@@ -131,8 +129,7 @@ public final class CusumDetector implements Detector {
             return;
         }
         if (watched[cohort] && kind != IncidentKind.RECOUNT) {
-            repeats.addEvent(cohort, metric, kind.isCounted());
-            mildRises.addEvent(cohort, metric);
+            mildRises.addEvent(cohort, metric, kind.isCounted());
         }
         if (!watched[cohort] || !obstructions.acceptEvent(cohort, metric, kind)) {
             return;
@@ -198,14 +195,9 @@ public final class CusumDetector implements Detector {
         IntStream.range(0, layout.getScopeCount()).forEach(this::updateDrainRates);
     }
 
-    @Override
-    public List<Finding> detectFindings() {
-        confirmFastAlarms();
-        return findingBuffer.drain();
-    }
-
     /** Raises the fast alarms that still stand, now that the working time that came with their events has drained. */
-    private void confirmFastAlarms() {
+    @Override
+    protected void runDueTests() {
         if (fastAlarms.isEmpty()) {
             return;
         }
@@ -234,7 +226,6 @@ public final class CusumDetector implements Detector {
             readWorkingTime(cohort);
             for (int metric = 0; metric < metricCount && windowSeconds[cohort] > 0; metric++) {
                 float expectedCount = (float) (getRobotRate(metric, cohort) * windowSeconds[cohort]);
-                repeats.addExpectedEvents(cohort, metric, expectedCount);
                 mildRises.addExpectedEvents(cohort, metric, expectedCount);
                 for (int scope : layout.getScopes(cohort)) {
                     slow.addExpectedEvents(scope, metric, expectedCount);
@@ -246,7 +237,6 @@ public final class CusumDetector implements Detector {
                 context.getTimeMillis(),
                 !context.stage.isPromoted() || context.stage.getElapsedMillis() < COHORT_TEST_MILLIS,
                 this::raiseAnomaly);
-        repeats.finishWindow();
         mildRises.finishWindow();
     }
 
@@ -274,7 +264,6 @@ public final class CusumDetector implements Detector {
 
         slow.resetScore(scope, metric);
         if (layout.isPooled(scope)) {
-            repeats.resetScore(scope, metric);
             mildRises.resetScore(scope, metric);
         }
     }
@@ -331,7 +320,7 @@ public final class CusumDetector implements Detector {
     private void raiseLargestSiteRates(int cohort) {
         int[] scopes = layout.getScopes(cohort);
         for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
-            for (int metric = 0; metric < metricCount; metric++) {
+            for (int metric : fastMetrics) {
                 ScopeState detector = getDetector(scopes[position], metric);
                 detector.largestSiteRate =
                         Math.max(detector.largestSiteRate, (float) siteRates.getRate(cohort, position, metric));
@@ -340,7 +329,7 @@ public final class CusumDetector implements Detector {
     }
 
     private void updateDrainRates(int scope) {
-        for (int metric = 0; metric < metricCount; metric++) {
+        for (int metric : fastMetrics) {
             ScopeState detector = getDetector(scope, metric);
             double shockRate = layout.isPooled(scope) && detector.largestSiteRate < detector.rate
                     ? detector.largestSiteRate
@@ -368,7 +357,7 @@ public final class CusumDetector implements Detector {
             resetScores(scope, metric);
         }
         getDetector(scope, metric).fast.resetScore();
-        findingBuffer.add(best);
+        reportFinding(best);
     }
 
     private boolean isDirectRuleClose(int scope, int metric) {

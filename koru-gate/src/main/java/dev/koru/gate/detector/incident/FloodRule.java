@@ -5,7 +5,6 @@ import dev.koru.count.IncidentKind;
 import dev.koru.count.RobotGauge;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.detector.Detector;
-import dev.koru.gate.detector.FindingBuffer;
 import dev.koru.gate.detector.canary.RateComparison;
 import dev.koru.gate.detector.canary.RiseAttribution;
 import dev.koru.gate.state.Finding;
@@ -16,7 +15,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -29,7 +27,7 @@ import java.util.stream.IntStream;
  * passes one event of each, or none if the flood began in a washout, so the tests of rates see less than the usual rate.
  * This rule counts robots instead. It starts a probe, or rolls back where the {@link GrossHarmRule} or the {@code RateRule} would have for the first events.
  */
-public final class FloodRule implements Detector {
+public final class FloodRule extends Detector {
     private static final long CHECK_INTERVAL_MILLIS = 1000;
 
     // A flood must last this long outside a washout, with this many further events per flooding robot.
@@ -91,9 +89,6 @@ public final class FloodRule implements Detector {
         }
     }
 
-    private final RolloutContext context;
-    private final FindingBuffer findingBuffer = new FindingBuffer();
-    private final Layout layout;
     private final int metricCount;
 
     // All by cohort * metric count + metric.
@@ -109,8 +104,7 @@ public final class FloodRule implements Detector {
     private long nextCheckMillis;
 
     public FloodRule(RolloutContext context) {
-        this.context = context;
-        layout = context.layout;
+        super(context);
         metricCount = layout.getIncidentMetricCount();
     }
 
@@ -127,12 +121,7 @@ public final class FloodRule implements Detector {
     }
 
     @Override
-    public List<Finding> detectFindings() {
-        runChecks();
-        return findingBuffer.drain();
-    }
-
-    private void runChecks() {
+    protected void runDueTests() {
         if (context.getTimeMillis() < nextCheckMillis || (changedTests.isEmpty() && floods.isEmpty())) {
             return;
         }
@@ -226,20 +215,20 @@ public final class FloodRule implements Detector {
         Map<Integer, Totals> floodedScopes = sumFloodedScopes(metric);
         floodedScopes.forEach((scope, totals) -> {
             if (totals.beganOnCandidate && totals.floodedSites.size() >= MIN_ROLLBACK_SITE_COUNT) {
-                findingBuffer.add(Finding.ofRule(
+                reportFinding(Finding.ofRule(
                         Evidence.Rule.RULE_GROSS_HARM,
                         scope,
                         metric,
                         "Most robots began to have events without a pause, at four or more sites."));
             } else if (isOverwhelming(scope, totals)) {
-                findingBuffer.add(
+                reportFinding(
                         Finding.ofRule(
                                 Evidence.Rule.RULE_RATE,
                                 scope,
                                 metric,
                                 "Nearly all robots on the candidate began to have events without a pause, and the controls at their sites did not."));
             } else {
-                findingBuffer.add(Finding.ofFlood(
+                reportFinding(Finding.ofFlood(
                         scope,
                         metric,
                         Math.max(totals.workingCount, totals.floodingCount) + (FLOOD_RATIO - 1) * totals.floodingCount,

@@ -3,10 +3,8 @@ package dev.koru.gate.detector.incident;
 import dev.koru.count.CohortCounts;
 import dev.koru.count.RecentTotals;
 import dev.koru.gate.design.Baselines;
-import dev.koru.gate.design.Layout;
 import dev.koru.gate.detector.Cusum;
 import dev.koru.gate.detector.Detector;
-import dev.koru.gate.detector.FindingBuffer;
 import dev.koru.gate.detector.canary.RiseAttribution;
 import dev.koru.gate.state.EventLog;
 import dev.koru.gate.state.Finding;
@@ -17,7 +15,6 @@ import dev.koru.protocol.wire.Evidence;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -27,7 +24,7 @@ import java.util.stream.IntStream;
  * It sees every cohort on the candidate, in every stage and in probes. It is outside the error budget: an unrelated rise
  * of that size, at a time without controls, rolls back a good model.
  */
-public final class GrossHarmRule implements Detector {
+public final class GrossHarmRule extends Detector {
     private static final double NULL_RATIO = 4;
     private static final int MIN_SITE_EVENT_LIMIT = 5;
     private static final int MIN_SITE_COUNT = 4;
@@ -97,9 +94,6 @@ public final class GrossHarmRule implements Detector {
         }
     }
 
-    private final RolloutContext context;
-    private final FindingBuffer findingBuffer = new FindingBuffer();
-    private final Layout layout;
     private final int metricCount;
     private final int silenceMetric;
     private final ScopeState[] detectors;
@@ -111,8 +105,7 @@ public final class GrossHarmRule implements Detector {
     private long pauseEndMillis;
 
     public GrossHarmRule(RolloutContext context) {
-        this.context = context;
-        layout = context.layout;
+        super(context);
         metricCount = layout.getIncidentMetricCount();
         silenceMetric = layout.findMetric(BuiltInMetrics.SILENCE);
         detectors = IntStream.range(0, getIndex(layout.getScopeCount(), 0))
@@ -135,12 +128,11 @@ public final class GrossHarmRule implements Detector {
         boolean hasRecent = recent.getWorkingSeconds()
                 >= PRECEDING_SECONDS * Math.max(1, context.observations.getWorkingCount(cohort));
         double seconds = hasRecent ? recent.getWorkingSeconds() : counts.getWorkingSeconds();
-        int[] scopes = layout.getScopes(cohort);
         for (int metric = 0; metric < metricCount; metric++) {
             int metricId = layout.getMetricId(metric);
             double count = hasRecent ? recent.getEventCount(metricId) : (double) counts.getEventCount(metricId);
-            for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
-                ScopeState detector = detectors[getIndex(scopes[position], metric)];
+            for (int scope : layout.getPooledScopes(cohort)) {
+                ScopeState detector = detectors[getIndex(scope, metric)];
                 detector.earlierCount += count;
                 detector.earlierSeconds += seconds;
                 detector.earlierExpectedCount += context.baselines.getRate(metric, cohort) * seconds;
@@ -154,20 +146,16 @@ public final class GrossHarmRule implements Detector {
         if (!onCandidate && context.assignments.isExcluded(cohort)) {
             return;
         }
-        int[] scopes = layout.getScopes(cohort);
-        for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
-            detectors[getIndex(scopes[position], metric)].windowCount++;
+        for (int scope : layout.getPooledScopes(cohort)) {
+            detectors[getIndex(scope, metric)].windowCount++;
         }
     }
 
     public void addCandidateEvent(int cohort, int metric) {
-        int[] scopes = layout.getScopes(cohort);
-        int siteIndex = 2 * (scopes[Layout.SITE_POSITION] - layout.getCohortCount());
+        int siteIndex = 2 * (layout.getSite(cohort) - layout.getCohortCount());
         // Outages of power and networks silence many sites at once.
-        for (int position = Layout.FIRST_POOLED_POSITION;
-                position < scopes.length && metric != silenceMetric;
-                position++) {
-            ScopeState detector = detectors[getIndex(scopes[position], metric)];
+        for (int scope : metric == silenceMetric ? new int[0] : layout.getPooledScopes(cohort)) {
+            ScopeState detector = detectors[getIndex(scope, metric)];
             if (detector.cusum.advanceTime(context.getTimeSeconds())) {
                 detector.runNumber++;
                 detector.runRate = 0;
@@ -182,7 +170,7 @@ public final class GrossHarmRule implements Detector {
                 detector.siteCounts[siteIndex + 1] = siteCount + 1;
                 detector.backlog.addEvent(context.getTimeSeconds());
                 if (detector.cusum.getScore() >= Cusum.THRESHOLD) {
-                    alarms.add(getIndex(scopes[position], metric));
+                    alarms.add(getIndex(scope, metric));
                 }
             }
         }
@@ -197,9 +185,8 @@ public final class GrossHarmRule implements Detector {
     }
 
     void addBacklog(int cohort, int metric, double expectedCount) {
-        int[] scopes = layout.getScopes(cohort);
-        for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
-            ScopeState detector = detectors[getIndex(scopes[position], metric)];
+        for (int scope : layout.getPooledScopes(cohort)) {
+            ScopeState detector = detectors[getIndex(scope, metric)];
             detector.backlog.drainBacklog(NULL_RATIO * detector.level * expectedCount, context.getTimeSeconds());
         }
     }
@@ -208,9 +195,8 @@ public final class GrossHarmRule implements Detector {
     void setRate(int cohort, int metric, double rate) {
         double change = (double) (float) rate - cohortRates[cohort * metricCount + metric];
         cohortRates[cohort * metricCount + metric] = (float) rate;
-        int[] scopes = layout.getScopes(cohort);
-        for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length && change != 0; position++) {
-            ScopeState detector = detectors[getIndex(scopes[position], metric)];
+        for (int scope : change == 0 ? new int[0] : layout.getPooledScopes(cohort)) {
+            ScopeState detector = detectors[getIndex(scope, metric)];
             detector.rate += change;
             detector.updateDrainRate();
         }
@@ -223,14 +209,9 @@ public final class GrossHarmRule implements Detector {
                 && layout.getSiteCount() >= MIN_SITE_COUNT;
     }
 
-    @Override
-    public List<Finding> detectFindings() {
-        confirmAlarms();
-        return findingBuffer.drain();
-    }
-
     /** Raises the alarms that still stand, now that the working time that came with their events has drained. */
-    private void confirmAlarms() {
+    @Override
+    protected void runDueTests() {
         if (alarms.isEmpty() || context.getTimeMillis() < pauseEndMillis) {
             return;
         }
@@ -244,7 +225,7 @@ public final class GrossHarmRule implements Detector {
                 if (!fleetMetrics.get(metric) && isGrossHarm(detector, scope, metric)) {
                     pauseEndMillis = context.getTimeMillis() + 3 * layout.getScanPauseMillis();
                     fleetMetrics.set(metric, scope == layout.getFleetScope());
-                    findingBuffer.add(createFinding(detector, scope, metric));
+                    reportFinding(createFinding(detector, scope, metric));
                 }
                 detector.backlog.resetScore();
             }
@@ -261,11 +242,9 @@ public final class GrossHarmRule implements Detector {
             double seconds = context.assignments.isExcluded(cohort)
                     ? window.getModelSeconds(cohort, true)
                     : window.getWorkingSeconds(cohort);
-            int[] scopes = layout.getScopes(cohort);
             for (int metric = 0; metric < metricCount; metric++) {
-                for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
-                    expectedCounts[getIndex(scopes[position], metric)] +=
-                            context.baselines.getRate(metric, cohort) * seconds;
+                for (int scope : layout.getPooledScopes(cohort)) {
+                    expectedCounts[getIndex(scope, metric)] += context.baselines.getRate(metric, cohort) * seconds;
                 }
             }
         }

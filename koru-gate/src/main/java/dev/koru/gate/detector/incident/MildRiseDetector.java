@@ -1,7 +1,8 @@
 package dev.koru.gate.detector.incident;
 
+import dev.koru.gate.design.Baselines;
 import dev.koru.gate.design.Layout;
-import dev.koru.gate.detector.FindingBuffer;
+import dev.koru.gate.detector.Cusum;
 import dev.koru.gate.detector.availability.AvailabilityRule;
 import dev.koru.gate.proto.OffsetRecord;
 import dev.koru.gate.state.EventLog;
@@ -11,12 +12,16 @@ import dev.koru.gate.state.ScopeMapping;
 import dev.koru.gate.state.WorkLog;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
  * From 100%, detects lasting rises in pooled scopes that are too small for the {@link WindowCusum}: from about x1.2 in the
  * fleet and x1.6 in a class, which are the default limits of the stages. A busy shift is as large, so a rise must exceed that
  * of the scope's other metrics, or outlast a shift.
+ *
+ * <p>In every stage, it also tests the <em>repeats</em>: the events that the distinct filter drops. The other detectors miss a candidate
+ * that is far worse on one or two robots of each cohort, because in one cohort that looks like faulty hardware.
  */
 public final class MildRiseDetector {
     /** The test is of the second ratio against the first. */
@@ -60,6 +65,9 @@ public final class MildRiseDetector {
     /** After a probe has found no harm, the scope's metric raises no alarm for this long. Each further one triples it. */
     private static final long QUIET_MILLIS = Duration.ofHours(6).toMillis();
 
+    /** The repeats per window that faulty robots may add to any scope. */
+    private static final double FAULTY_ROBOT_REPEAT_COUNT = 3;
+
     /** A CUSUM, and the events of the windows since its score was last 0. */
     private static final class Run {
         final double threshold;
@@ -72,8 +80,8 @@ public final class MildRiseDetector {
             this.threshold = threshold;
         }
 
-        void addWindow(Hypotheses hypotheses, double windowEventCount, double windowExpectedCount) {
-            score += hypotheses.scoreWindow(windowEventCount, windowExpectedCount);
+        void addWindow(double windowScore, double windowEventCount, double windowExpectedCount) {
+            score += windowScore;
             count += windowEventCount;
             expectedCount += windowExpectedCount;
             windowCount++;
@@ -94,6 +102,9 @@ public final class MildRiseDetector {
     private static final class State {
         final Run relative = new Run(RELATIVE_THRESHOLD);
         final Run absolute = new Run(ABSOLUTE_THRESHOLD);
+        final Run repeats = new Run(Cusum.THRESHOLD);
+        double repeatCount;
+        double expectedRepeatCount;
         double count;
         double expectedCount;
         double recentCount;
@@ -111,14 +122,14 @@ public final class MildRiseDetector {
     }
 
     private final RolloutContext context;
-    private final FindingBuffer findingBuffer;
+    private final Consumer<Finding> reporter;
     private final Layout layout;
     private final State[] states;
     private final int[] metrics;
 
-    MildRiseDetector(RolloutContext context, FindingBuffer findingBuffer) {
+    MildRiseDetector(RolloutContext context, Consumer<Finding> reporter) {
         this.context = context;
-        this.findingBuffer = findingBuffer;
+        this.reporter = reporter;
         layout = context.layout;
         states = IntStream.range(
                         0, (layout.getScopeCount() - layout.getFirstPooledScope()) * layout.getIncidentMetricCount())
@@ -151,25 +162,26 @@ public final class MildRiseDetector {
     }
 
     /** Adds an event that passed the debounce. */
-    void addEvent(int cohort, int metric) {
-        int[] scopes = layout.getScopes(cohort);
-        for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
-            getState(scopes[position], metric).count++;
+    void addEvent(int cohort, int metric, boolean counted) {
+        for (int scope : layout.getPooledScopes(cohort)) {
+            getState(scope, metric).count++;
+            getState(scope, metric).repeatCount += counted ? 0 : 1;
         }
     }
 
     /** Adds the counted events that {@code cohort} should have had in this window. */
     void addExpectedEvents(int cohort, int metric, double count) {
         double debouncedCount = count * context.baselines.getDebouncedRatio(metric, cohort);
-        int[] scopes = layout.getScopes(cohort);
-        for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
-            getState(scopes[position], metric).expectedCount += debouncedCount;
+        for (int scope : layout.getPooledScopes(cohort)) {
+            getState(scope, metric).expectedCount += debouncedCount;
+            getState(scope, metric).expectedRepeatCount += debouncedCount - count;
         }
     }
 
     void resetScore(int pooledScope, int metric) {
         getState(pooledScope, metric).relative.resetScore();
         getState(pooledScope, metric).absolute.resetScore();
+        getState(pooledScope, metric).repeats.resetScore();
     }
 
     void finishWindow() {
@@ -178,11 +190,30 @@ public final class MildRiseDetector {
             state.recentExpectedCount = RECENT_DECAY * state.recentExpectedCount + state.expectedCount;
         }
         for (int scope : layout.listPooledScopes()) {
+            Arrays.stream(metrics).forEach(metric -> scoreRepeats(scope, metric));
+        }
+        for (int scope : layout.listPooledScopes()) {
             Arrays.stream(metrics).forEach(metric -> scoreWindow(scope, metric));
         }
         for (State state : states) {
+            state.repeatCount = 0;
+            state.expectedRepeatCount = 0;
             state.count = 0;
             state.expectedCount = 0;
+        }
+    }
+
+    /** A rise on all robots raises the counted events as much as the repeats, and is left to the other tests. */
+    private void scoreRepeats(int scope, int metric) {
+        State state = getState(scope, metric);
+        double level = (state.count - state.repeatCount + Baselines.PRIOR_EVENT_COUNT)
+                / (state.expectedCount - state.expectedRepeatCount + Baselines.PRIOR_EVENT_COUNT);
+        double usualCount = Math.max(1, level) * state.expectedRepeatCount + FAULTY_ROBOT_REPEAT_COUNT;
+        Run run = state.repeats;
+        run.addWindow(WindowCusum.scoreWindow(state.repeatCount, usualCount), state.count, state.expectedCount);
+        if (run.score >= run.threshold && run.expectedCount > 0) {
+            reporter.accept(Finding.ofAnomaly(scope, metric, run.count, run.expectedCount));
+            run.resetScore();
         }
     }
 
@@ -200,14 +231,16 @@ public final class MildRiseDetector {
         }
         double expectedCount = state.expectedCount
                 * Math.max(activity * (fleet ? state.getStageLevel() : 1), computeOuterLevel(scope, metric));
-        state.relative.addWindow(fleet ? FLEET : CLASS, state.count, expectedCount);
+        state.relative.addWindow(
+                (fleet ? FLEET : CLASS).scoreWindow(state.count, expectedCount), state.count, expectedCount);
         if (fleet) {
-            state.absolute.addWindow(FLEET, state.count, state.expectedCount);
+            state.absolute.addWindow(
+                    FLEET.scoreWindow(state.count, state.expectedCount), state.count, state.expectedCount);
         }
         for (Run run : new Run[] {state.relative, state.absolute}) {
             if (run.score >= run.threshold) {
                 if (!isQuiet(scope, metric) && canProbeDecide(run) && isWidespread(scope, metric, run)) {
-                    findingBuffer.add(Finding.ofMildRise(scope, metric, run.count, run.expectedCount));
+                    reporter.accept(Finding.ofMildRise(scope, metric, run.count, run.expectedCount));
                 }
                 run.resetScore();
             }

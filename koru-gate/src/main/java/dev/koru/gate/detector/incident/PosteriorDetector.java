@@ -2,18 +2,15 @@ package dev.koru.gate.detector.incident;
 
 import dev.koru.count.IncidentKind;
 import dev.koru.count.RobotGauge;
-import dev.koru.gate.design.Layout;
 import dev.koru.gate.detector.Detector;
 import dev.koru.gate.state.Finding;
 import dev.koru.gate.state.RolloutContext;
 import dev.koru.gate.state.ScopeMapping;
 import dev.koru.protocol.wire.Scope;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -23,7 +20,7 @@ import java.util.stream.IntStream;
  * signal}, and reports the likeliest of overlapping cells. It reads every cohort that runs the candidate outside a washout, whether
  * or not a probe has it. The odds rest on a model of the noise, so they only move robots to the old model, and prove nothing.
  */
-public final class PosteriorDetector implements Detector {
+public final class PosteriorDetector extends Detector {
     /** From these log odds, the harm is clear: no other probe and no switch limit may keep its robots on the candidate. */
     public static final double CLEAR_LOG_ODDS = 12;
 
@@ -69,8 +66,6 @@ public final class PosteriorDetector implements Detector {
     private static final double MAX_CLOSE_DEFERRAL_SECONDS = 4;
     private static final long DEFERRAL_STEP_MILLIS = 250;
 
-    private final RolloutContext context;
-    private final Layout layout;
     private final GrossHarmRule grossHarm;
     private final Signals signals;
     private final int signalCount;
@@ -96,9 +91,8 @@ public final class PosteriorDetector implements Detector {
     private long siteUpdateNumber;
 
     public PosteriorDetector(RolloutContext context, GrossHarmRule grossHarm) {
-        this.context = context;
+        super(context);
         this.grossHarm = grossHarm;
-        layout = context.layout;
         signals = new Signals(layout);
         signalCount = signals.getCount();
         rates = new ExpectedRates(context, signals);
@@ -170,18 +164,17 @@ public final class PosteriorDetector implements Detector {
     }
 
     @Override
-    public List<Finding> detectFindings() {
+    protected void runDueTests() {
         advanceTime();
         updateRates();
         if (dueCells.isEmpty() || tickMillis < pauseEndMillis) {
-            return List.of();
+            return;
         }
         reportMillisByCell.values().removeIf(millis -> tickMillis - millis >= REPORT_INTERVAL_MILLIS);
         dueCells.stream()
                 .map(cell -> layout.getSite(cell / signalCount))
                 .distinct()
                 .forEach(this::flushSite);
-        List<Finding> findings = new ArrayList<>();
         BitSet handledCells = new BitSet();
         for (int due : dueCells.stream().toArray()) {
             dueCells.clear(due);
@@ -214,7 +207,7 @@ public final class PosteriorDetector implements Detector {
             if (isSignificant(best, cohort) && reportMillisByCell.putIfAbsent(best, tickMillis) == null) {
                 reportMillisByCell.put(first, tickMillis);
                 double count = Math.max(1, table.getRunCount(best));
-                findings.add(Finding.ofOdds(
+                reportFinding(Finding.ofOdds(
                         best / signalCount,
                         metric,
                         best % signalCount == signals.getSum(),
@@ -222,7 +215,6 @@ public final class PosteriorDetector implements Detector {
                         count / table.estimateRatio(best)));
             }
         }
-        return findings;
     }
 
     public int getCell(int scope, int signal) {

@@ -179,15 +179,11 @@ final class WindowCusum {
     /** Returns how much more the cohort's classes have risen than the fleet. Their own detectors judge that. */
     private double computeClassFactor(int cohort, int metric) {
         double factor = 1;
-        int[] scopes = layout.getScopes(cohort);
         double cohortExpectedCount = windowExpectedCounts[getIndex(cohort, metric)];
-        for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
-            if (windowExpectedCounts[getIndex(scopes[position], metric)]
-                    >= MIN_CLASS_OVER_COHORT * cohortExpectedCount) {
+        for (int scope : layout.getPooledScopes(cohort)) {
+            if (windowExpectedCounts[getIndex(scope, metric)] >= MIN_CLASS_OVER_COHORT * cohortExpectedCount) {
                 factor = Math.max(
-                        factor,
-                        computeRecentLevel(scopes[position], metric)
-                                / computeRecentLevel(layout.getFleetScope(), metric));
+                        factor, computeRecentLevel(scope, metric) / computeRecentLevel(layout.getFleetScope(), metric));
             }
         }
         return factor;
