@@ -84,18 +84,13 @@ final class SummaryApplier {
         return new ApplyResult("", refusedRobotIds, acceptedCount, lateCount, duplicateCount, waitMillis);
     }
 
-    /** As in {@link ReportApplier}, the cache misses of these loops overlap. */
+    /** As in {@link ReportApplier}, the cache misses of this loop overlap. */
     private void prefetchRobots() {
         long checksum = 0;
         for (int row = 0; row < slots.length; row++) {
             if (slots[row] != RobotRows.NO_SLOT) {
-                checksum += robotRows.touchSummaryFields(slots[row]);
-            }
-        }
-        for (ComponentCounters.Component component : state.components.listAll()) {
-            PartitionCounter counter = component.counter();
-            for (int row = 0; row < slots.length; row++) {
-                checksum += counter.touchRobot(columns.getInt(row, SummaryColumn.ROBOT_ID));
+                checksum += robotRows.touchSummaryFields(slots[row])
+                        + state.counter.touchRobot(columns.getInt(row, SummaryColumn.ROBOT_ID));
             }
         }
         state.prefetchChecksum = checksum;
