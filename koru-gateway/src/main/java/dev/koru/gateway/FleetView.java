@@ -30,6 +30,12 @@ import org.jspecify.annotations.Nullable;
 final class FleetView {
     static final FleetView EMPTY = new FleetView(ClusterView.EMPTY, List.of(), null);
 
+    /**
+     * From this size, robots send half as many frames. That saves a fifth of the gateways' CPU time and 40% of the packets, and
+     * delays everything but first events by 0.5 s on average. See journal/summary-period.md.
+     */
+    static final int LARGE_FLEET_ROBOT_COUNT = 100_000;
+
     /** A robot's position in the inventory. */
     record Placement(int robotId, int cohortId, int siteId) {}
 
@@ -167,24 +173,21 @@ final class FleetView {
         return addresses;
     }
 
-    /**
-     * Returns 0 for the agents' default. In a large fleet, robots send half as many frames. That saves a fifth of the gateways' CPU
-     * time and 40% of the packets, and delays everything but first events by 0.5 s on average. See journal/summary-period.md.
-     */
+    /** Returns 0 for the agents' default. */
     int getSummaryPeriodMillis() {
-        return isLargeFleet() ? RobotLimits.MAX_SUMMARY_PERIOD_MILLIS : 0;
+        return clusterView.fleet().getRobotNamesCount() >= LARGE_FLEET_ROBOT_COUNT
+                ? RobotLimits.MAX_SUMMARY_PERIOD_MILLIS
+                : 0;
     }
 
     /**
-     * In a large fleet, only every second frame has an answer. A robot without events then notices a frozen gateway 1 s later on
-     * average. See journal/gateway-cpu.md.
+     * With the delay, only every second frame has an answer. That saves 18% of the shards' CPU time, and a robot without events
+     * notices a frozen gateway 1 s later on average. See journal/gateway-cpu.md.
      */
     int getAcknowledgementDelayMillis() {
-        return isLargeFleet() ? RobotLimits.MAX_ACKNOWLEDGEMENT_DELAY_MILLIS : 0;
-    }
-
-    private boolean isLargeFleet() {
-        return clusterView.fleet().getRobotNamesCount() >= RobotLimits.LARGE_FLEET_ROBOT_COUNT;
+        return clusterView.fleet().getRobotNamesCount() >= RobotLimits.ACKNOWLEDGEMENT_DELAY_ROBOT_COUNT
+                ? RobotLimits.MAX_ACKNOWLEDGEMENT_DELAY_MILLIS
+                : 0;
     }
 
     long getGeneration() {

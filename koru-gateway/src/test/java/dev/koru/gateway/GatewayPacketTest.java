@@ -159,7 +159,7 @@ class GatewayPacketTest {
     void largeFleetGetsTheLongerSummaryPeriod() {
         GatewayFixture.Robot robot = fixture.connectRobot("control");
         robot.waitForHeartbeat();
-        addRobots(RobotLimits.LARGE_FLEET_ROBOT_COUNT);
+        addRobots(FleetView.LARGE_FLEET_ROBOT_COUNT);
         robot.waitForHeartbeat();
 
         assertThat(robot.getAcknowledgements())
@@ -172,7 +172,7 @@ class GatewayPacketTest {
     void largeFleetDelaysTheHeartbeatsOfOnlyTheRobotsThatAcceptIt() {
         GatewayFixture.Robot accepting =
                 fixture.connectAgent("control", Hello.newBuilder().setAcceptsAcknowledgementDelay(true));
-        addRobots(RobotLimits.LARGE_FLEET_ROBOT_COUNT);
+        addRobots(RobotLimits.ACKNOWLEDGEMENT_DELAY_ROBOT_COUNT);
         fixture.runForMillis(50);
         List.of(robot, accepting)
                 .forEach(sender -> sender.sendFrame(ReportFrame.newBuilder().setAcknowledgementRequested(true)));

@@ -46,8 +46,8 @@ public final class RobotLimits {
     /** A frame's answer must arrive well within {@link #SILENCE_TIMEOUT_MILLIS} of the previous one. */
     public static final int MAX_SUMMARY_PERIOD_MILLIS = 2000;
 
-    /** From this size of the inventory on, gateways ask for the longest summary period and acknowledgement delay. */
-    public static final int LARGE_FLEET_ROBOT_COUNT = 100_000;
+    /** From this size of the inventory on, gateways permit {@link #MAX_ACKNOWLEDGEMENT_DELAY_MILLIS}. */
+    public static final int ACKNOWLEDGEMENT_DELAY_ROBOT_COUNT = 250_000;
 
     /** The most that a gateway can add to the 2 s between two acknowledgements. */
     public static final int MAX_ACKNOWLEDGEMENT_DELAY_MILLIS = 2000;

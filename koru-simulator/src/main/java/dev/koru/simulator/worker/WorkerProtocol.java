@@ -25,7 +25,7 @@ public final class WorkerProtocol {
     /** A robot whose link is up is stale this long after the last acknowledgement of a summary, which is 1 s after the next was due. */
     public static long getStaleMillis(int robotCount) {
         return STALE_MILLIS
-                + (robotCount >= RobotLimits.LARGE_FLEET_ROBOT_COUNT
+                + (robotCount >= RobotLimits.ACKNOWLEDGEMENT_DELAY_ROBOT_COUNT
                         ? RobotLimits.MAX_ACKNOWLEDGEMENT_DELAY_MILLIS
                         : 0);
     }
