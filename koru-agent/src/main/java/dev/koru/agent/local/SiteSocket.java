@@ -57,8 +57,10 @@ public final class SiteSocket implements Closeable {
     }
 
     public static Response sendRequest(Path socketFile, Request request) throws IOException {
+        // On a busy machine, the first use of the mapper can exceed the node's REQUEST_TIMEOUT_SECONDS.
+        ByteBuffer message = ByteBuffer.wrap(Json.encode(request));
         try (SocketChannel channel = SocketFiles.connectSocket(socketFile)) {
-            channel.write(ByteBuffer.wrap(Json.encode(request)));
+            channel.write(message);
             channel.shutdownOutput();
             return Json.MAPPER.readValue(readMessage(channel, RESPONSE_TIMEOUT_SECONDS), Response.class);
         } catch (IOException e) {
