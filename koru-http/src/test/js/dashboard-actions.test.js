@@ -60,6 +60,18 @@ test("an unknown name shows no other rollout", async () => {
   assert.ok(await page.locator("#rollout").isHidden());
 });
 
+test("a rollout shows the sites that download its model, until none does", async () => {
+  await openPage("picker");
+  const counts = { robot_count: 8, ready_count: 2, downloading_count: 5, failing_count: 1, paused_count: 0 };
+  const total = { ...counts, site: "", percent: 41, remaining_seconds: 90 };
+  let sites = [{ ...total, site: "site-0" }];
+  await page.route("**/downloads", (route) => route.fulfill({ json: { total, sites } }));
+  const downloads = page.locator("#downloads");
+  await downloads.getByRole("row", { name: "site-0 41% 2 of 8 1" }).waitFor();
+  sites = [];
+  await downloads.getByRole("table").waitFor({ state: "detached" });
+});
+
 test("a rollback that omits cohorts says so", async () => {
   await openPage("picker");
   const status = await cluster.runCommand("rollout", "status", "picker");

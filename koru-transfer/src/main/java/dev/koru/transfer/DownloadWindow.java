@@ -11,7 +11,11 @@ final class DownloadWindow {
     private static final int MIN_CHUNK_BYTES = 2048;
     private static final int MIN_LIMIT_BYTES = 16;
     private static final int MAX_LIMIT_BYTES = 32 * ModelStore.CHUNK_BYTES;
-    private static final int MIN_BACKLOG_LIMIT_BYTES = 8 * ModelStore.CHUNK_BYTES;
+
+    /** It fills a local network. More would only wait in the heap during each fsync. */
+    private static final int LOCAL_LIMIT_BYTES = 8 * ModelStore.CHUNK_BYTES;
+
+    private static final long MAX_LOCAL_LATENCY_MILLIS = 5;
     private static final int CHUNKS_PER_WINDOW = 8;
     private static final long MIN_LONG_PAUSE_MILLIS = 3000;
     private static final long MAX_PAUSE_MILLIS = 7000;
@@ -75,7 +79,7 @@ final class DownloadWindow {
 
     /** Records a chunk that waits behind many others for the disk or the decoder. The link is not the bottleneck then. */
     void recordBacklog(int sizeBytes) {
-        limitBytes = Math.max(Math.min(limitBytes, MIN_BACKLOG_LIMIT_BYTES), limitBytes - sizeBytes / 2.0);
+        limitBytes = Math.max(Math.min(limitBytes, LOCAL_LIMIT_BYTES), limitBytes - sizeBytes / 2.0);
     }
 
     /**
@@ -93,7 +97,8 @@ final class DownloadWindow {
         limitBytes += computeGrowth(queueMillis, targetMillis, background) * Math.min(sizeBytes, limitBytes);
         // A canary that had paused for another one would then lose the link to the background downloads.
         boolean mayPause = background || Math.max(queueMillis, linkQueueMillis) > REPORT_QUEUE_MILLIS;
-        limitBytes = Math.max(mayPause ? MIN_LIMIT_BYTES : MIN_CHUNK_BYTES, Math.min(MAX_LIMIT_BYTES, limitBytes));
+        int maxBytes = minLatencyMillis <= MAX_LOCAL_LATENCY_MILLIS ? LOCAL_LIMIT_BYTES : MAX_LIMIT_BYTES;
+        limitBytes = Math.max(mayPause ? MIN_LIMIT_BYTES : MIN_CHUNK_BYTES, Math.min(maxBytes, limitBytes));
     }
 
     /**

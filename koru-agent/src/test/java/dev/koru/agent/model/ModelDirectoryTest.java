@@ -1,6 +1,7 @@
 package dev.koru.agent.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.koru.agent.local.FingerprintChecker;
 import dev.koru.protocol.ModelDigests;
@@ -14,6 +15,7 @@ import dev.koru.runtime.NodeAddress;
 import dev.koru.testkit.SimulatedMachine;
 import dev.koru.testkit.Simulation;
 import dev.koru.testkit.TestWeights;
+import dev.koru.transfer.Listings;
 import dev.koru.transfer.ModelDownloader;
 import dev.koru.transfer.ModelServer;
 import dev.koru.transfer.ModelServices;
@@ -200,6 +202,19 @@ class ModelDirectoryTest {
         try (Stream<Path> entries = Files.walk(root)) {
             assertThat(entries.filter(Files::isRegularFile)).isEmpty();
         }
+    }
+
+    @Test
+    void damagedListingFileNamesNoFiles() throws IOException {
+        ModelManifest release = publishListing(publishFiles(Map.of("empty", new byte[0], "weights", backbone)));
+        retainModels(release);
+        fetchModel(release);
+        Path listing = root.resolve(".listings").resolve(release.getDigest());
+        Files.writeString(listing, Files.readString(listing).replace("weights", "weighty"));
+        ModelStore listings = ModelStore.openLazily(LocalDisk.openLazily(root.resolve(".listings")));
+
+        assertThatThrownBy(() -> Listings.visitFiles(listings, release, file -> {}))
+                .hasMessageContaining("absent or damaged");
     }
 
     /** An agent of feature level 6 must not take the listing for a model of one file. */
