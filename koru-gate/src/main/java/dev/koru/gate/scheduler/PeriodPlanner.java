@@ -52,7 +52,8 @@ final class PeriodPlanner {
     private static final double OVERDUE_RETURN_COUNT = 1.5;
     private static final double MIN_RATIO = 2;
 
-    // The bounds of a period's log likelihood ratio, with the least excess events for a proof (journal/withdraw-first.md).
+    // The bounds of a period's log likelihood ratio, with the least excess events for a proof
+    // (journal/withdraw-first.md).
     private static final double MIN_BOUND = 1.2;
     private static final double MAX_BOUND = 2.3;
     private static final double LOWER_BOUND_SHARE = 0.85;
@@ -205,8 +206,7 @@ final class PeriodPlanner {
         }
         if (floods) {
             double floodRatio = Math.max(ratio, 1.5 / (FLOOD_TIMEOUT_SECONDS * rate));
-            return StoppedPeriod.ofEventLimit(
-                    probability, rate, floodRatio, 1, computeTimeoutSeconds(cohort, 1, rate));
+            return StoppedPeriod.ofEventLimit(probability, rate, floodRatio, 1, computeTimeoutSeconds(cohort, 1, rate));
         }
         int usedSwitchCount =
                 context.layout.getSpec().getSwitchLimit() - context.assignments.countRemainingSwitches(cohort);

@@ -304,7 +304,10 @@ final class SequentialProbe extends Probe implements IncidentProbe {
     double estimateBetRatio() {
         double count = state.getCandidateObservedCount();
         return record.getStartedByOdds() && estimateRatio() < TYPICAL_RATIO
-                ? Math.max(estimateRatio(), (count + TYPICAL_EVENT_COUNT) / (state.getCandidateExpectedCount() + TYPICAL_EVENT_COUNT / TYPICAL_RATIO))
+                ? Math.max(
+                        estimateRatio(),
+                        (count + TYPICAL_EVENT_COUNT)
+                                / (state.getCandidateExpectedCount() + TYPICAL_EVENT_COUNT / TYPICAL_RATIO))
                 : estimateRatio();
     }
 
@@ -488,7 +491,8 @@ final class SequentialProbe extends Probe implements IncidentProbe {
                 decision.getConditions().isDataFresh() || streamSample().anyMatch(decision::hasFreshData);
         if (awaitsBuildUp()) {
             canClear = false;
-        } else if (oldModel.continues(Math.max(isDominantSite() ? PROTECTED_LOG_E_VALUE : 0, logEValue)) && !exceedsOldModel()) {
+        } else if (oldModel.continues(Math.max(isDominantSite() ? PROTECTED_LOG_E_VALUE : 0, logEValue))
+                && !exceedsOldModel()) {
             boolean large = oldModel.isFlooded() || oldModel.getUpperLevel() > LARGE_LEVEL;
             if (!large || record.getBuildUpMillis() > 0 || getElapsedMillis() >= computeWaitMillis()) {
                 return canClear ? Outcome.CLEAR : Outcome.OPEN;
