@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.LongPredicate;
 
 /**
  * No robot runs a combination of models that a requirement forbids. A model counts as running from the start of the switch to it
@@ -62,23 +63,29 @@ public final class CompatibleModels {
 
     /**
      * Returns whether a requirement forces a component to stop or to leave its assigned model at {@code timeMillis}. A dependent
-     * must leave once the required component has or is going to an older version. That one must stop while the dependent still runs.
+     * must leave once the required component has or is going to an older version, and must stop after an order if all of its
+     * fallbacks require more. The required component must stop while the dependent still runs.
      */
     static boolean isForcedSwitch(
             RobotHistory robot, String component, long modelId, long timeMillis, Map<Long, ModelManifest> modelsById) {
         Map<String, RobotHistory> others = new TreeMap<>(robot.getComponentHistoriesMap());
         others.put(Components.MAIN, robot);
         RobotHistory own = requireNonNull(others.remove(component));
+        ReceivedDirective directive = findNewestDirective(own, timeMillis);
         BiPredicate<Long, Map.Entry<String, Long>> accepts = (dependentId, required) -> Requirements.accepts(
                 modelsById.getOrDefault(dependentId, ModelManifest.getDefaultInstance()),
                 required.getKey(),
                 modelsById.getOrDefault(required.getValue(), ModelManifest.getDefaultInstance()));
         for (Map.Entry<String, RobotHistory> other : others.entrySet()) {
-            for (long leftId : List.of(findStartedModel(own, timeMillis - 1), findKnownGoodModel(own, timeMillis))) {
-                if (listDestinations(other.getValue(), timeMillis).stream()
-                        .anyMatch(requiredId -> !accepts.test(leftId, Map.entry(other.getKey(), requiredId)))) {
-                    return true;
-                }
+            LongPredicate incompatible = ownId -> listDestinations(other.getValue(), timeMillis).stream()
+                    .anyMatch(requiredId -> !accepts.test(ownId, Map.entry(other.getKey(), requiredId)));
+            if (incompatible.test(findStartedModel(own, timeMillis - 1))
+                    || incompatible.test(directive.getKnownGoodModelId())
+                    || (modelId == 0
+                            && directive.getFallbackModelIdsCount() > 0
+                            && hasOrder(own, directive.getKnownGoodModelId(), timeMillis)
+                            && directive.getFallbackModelIdsList().stream().allMatch(incompatible::test))) {
+                return true;
             }
             for (Period dependent : listPeriods(other.getKey(), other.getValue())) {
                 if (modelId == 0
@@ -104,7 +111,7 @@ public final class CompatibleModels {
                     .findFirst()
                     .orElse(0);
         }
-        return List.of(modelId, findKnownGoodModel(history, timeMillis));
+        return List.of(modelId, findNewestDirective(history, timeMillis).getKnownGoodModelId());
     }
 
     private static long findStartedModel(RobotHistory history, long timeMillis) {
@@ -114,13 +121,20 @@ public final class CompatibleModels {
                 .reduce(0, (earlier, later) -> later);
     }
 
-    private static long findKnownGoodModel(RobotHistory history, long timeMillis) {
+    private static boolean hasOrder(RobotHistory history, long modelId, long timeMillis) {
+        return history.getEventsList().stream()
+                .anyMatch(event ->
+                        event.getTimeMillis() <= timeMillis && event.getOrder().getModelId() == modelId);
+    }
+
+    private static ReceivedDirective findNewestDirective(RobotHistory history, long timeMillis) {
         return history.getEventsList().stream()
                 .filter(event -> event.getTimeMillis() <= timeMillis)
                 .flatMap(event -> RobotTimeline.findDirective(event).stream())
                 .max(Comparator.comparing(DecisionLog::getStamp))
-                .map(ReceivedDirective::getKnownGoodModelId)
-                .orElse(history.getInstalledModelId());
+                .orElse(ReceivedDirective.newBuilder()
+                        .setKnownGoodModelId(history.getInstalledModelId())
+                        .build());
     }
 
     private static List<Period> listPeriods(String component, RobotHistory history) {

@@ -53,6 +53,27 @@ class CompatibleModelsTest {
                         CompatibleModels.isForcedSwitch(robot, component, 0, 1000, MODELS) == expectedForced);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, true", "5, false"})
+    void orderForcesAStopOnlyIfEveryFallbackIsIncompatible(long secondFallbackId, boolean expectedForced) {
+        RobotHistory.Builder main = addSwitch(RobotHistory.newBuilder(), INDEPENDENT_ID, 0);
+        main.addEventsBuilder()
+                .setTimeMillis(500)
+                .getDirectiveBuilder()
+                .setKnownGoodModelId(INDEPENDENT_ID)
+                .addAllFallbackModelIds(List.of(DEPENDENT_ID, secondFallbackId));
+        main.addEventsBuilder().setTimeMillis(1000).getOrderBuilder().setModelId(INDEPENDENT_ID);
+        RobotHistory robot = addSwitch(main, 0, 1000)
+                .putComponentHistories(
+                        "perception",
+                        addSwitch(RobotHistory.newBuilder(), OLD_PERCEPTION_ID, 0)
+                                .build())
+                .build();
+
+        assertThat(CompatibleModels.isForcedSwitch(robot, Components.MAIN, 0, 1000, MODELS))
+                .isEqualTo(expectedForced);
+    }
+
     private static RobotHistory.Builder addSwitch(RobotHistory.Builder history, long modelId, long startMillis) {
         history.addEventsBuilder().setTimeMillis(startMillis).setSwitchStartedModelId(modelId);
         history.addEventsBuilder().setTimeMillis(startMillis + 100).setSwitchCompletedModelId(modelId);
