@@ -3,11 +3,13 @@ import { join } from "node:path";
 import { chromium } from "playwright-core";
 import { runProgram } from "./local-cluster.js";
 
-/** Starts a browser that trusts the cluster's CA as a user's would: through its certificate database. */
-export async function launchBrowser(cluster) {
+/** Starts a browser that trusts the cluster's CA and `otherCaFiles` as a user's would: through its certificate database. */
+export async function launchBrowser(cluster, ...otherCaFiles) {
   const database = join(cluster.directory, ".pki/nssdb");
   await mkdir(database, { recursive: true });
-  await runProgram("certutil", ["-d", `sql:${database}`, "-A", "-t", "C,,", "-n", "koru", "-i", cluster.caFile]);
+  for (const file of [cluster.caFile, ...otherCaFiles]) {
+    await runProgram("certutil", ["-d", `sql:${database}`, "-A", "-t", "C,,", "-n", file, "-i", file]);
+  }
   const executablePath = process.env.CHROMIUM ?? (await runProgram("which", ["chromium"])).stdout.trim();
   return chromium.launch({ executablePath, env: { ...process.env, HOME: cluster.directory } });
 }

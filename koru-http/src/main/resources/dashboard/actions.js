@@ -1,6 +1,6 @@
 // The buttons that change a rollout, and their confirmation dialog.
 
-/** @import {Decision, RolloutStatus, Selector, TokenInfo} from "api-types" */
+/** @import {Decision, Grant, RolloutStatus, Selector} from "api-types" */
 import { ApiError, callApi, describeError, hasToken } from "./api.js";
 import { getElement, getInput, setContent, showPage } from "./dom.js";
 import { formatConstant } from "./format.js";
@@ -47,8 +47,10 @@ const UNCONDITIONAL_ACTIONS = ["pause", "rollback"];
 let newestStatus;
 /** @type {{action: string, rolloutName: string} | undefined} */
 let dialogTarget;
-/** @type {Pick<TokenInfo, "role" | "selector" | "components"> | null} */
-let currentToken = null;
+/** @type {Grant[]} */
+let tokenGrants = [];
+/** @type {Selector | null} */
+let tokenSelector = null;
 /** @type {string[] | null} */
 let siteNames = null;
 /** @type {Decision[]} */
@@ -61,14 +63,25 @@ getElement("rollback-form").onsubmit = (event) => {
   openDialog(ROLLBACK, getInput("rollout-name").value.trim());
 };
 
-/** @param {Pick<TokenInfo, "role" | "selector" | "components"> | null} token null while it is unknown */
-export function enableActions(token) {
-  getElement("actions").hidden = token === null || token.role === "viewer";
-  getElement("rollback-form").hidden = token?.role === "viewer" || token?.role === "approver";
-  currentToken = token;
-  if (token && newestStatus) {
+/**
+ * @param {Grant[] | null} grants null while they are unknown
+ * @param {Selector | null} [selector]
+ */
+export function enableActions(grants, selector = null) {
+  tokenGrants = grants ?? [];
+  tokenSelector = selector;
+  getElement("actions").hidden = !ACTIONS.some((action) => listGrants(action).length > 0);
+  getElement("rollback-form").hidden = grants !== null && listGrants(ROLLBACK).length === 0;
+  if (newestStatus) {
     renderActions(newestStatus);
   }
+}
+
+/** @param {Action} action */
+function listGrants(action) {
+  return tokenGrants.filter(
+    ({ role }) => role === "admin" || role === "operator" || (role === "approver" && action.name === "approve"),
+  );
 }
 
 /**
@@ -76,10 +89,8 @@ export function enableActions(token) {
  * @param {RolloutStatus} rollout
  */
 function isPermitted(action, rollout) {
-  const components = currentToken?.components ?? [];
-  return (
-    (currentToken?.role !== "approver" || action.name === "approve") &&
-    (components.length === 0 || components.includes(rollout.component ?? "main"))
+  return listGrants(action).some(
+    ({ components }) => !components?.length || components.includes(rollout.component ?? "main"),
   );
 }
 
@@ -132,7 +143,6 @@ export function showRollbackForm(rolloutName) {
 
 /** Offers the scopes of a rollback, and returns a function that reads the selected one. The first is the default. */
 function renderScopes() {
-  const tokenSelector = currentToken?.selector;
   /** @type {{label: string, selector?: Selector | null}[]} */
   const scopes = [
     ...(tokenSelector ? [{ label: "Those of this token", selector: tokenSelector }] : []),

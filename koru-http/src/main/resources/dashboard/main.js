@@ -9,6 +9,14 @@ import { pollOnChange } from "./poller.js";
 import { openRobotPage } from "./robot-page.js";
 import { pollRollouts } from "./rollout-page.js";
 import { formatRoute, parseRoute } from "./routes.js";
+import {
+  cancelRenewal,
+  completeSignIn,
+  hasAuthorizationResponse,
+  renderProviders,
+  scheduleRenewal,
+  showSignInError,
+} from "./sign-in.js";
 
 /** @type {Map<string, (signal: AbortSignal, ...parameters: string[]) => void>} */
 const PAGES = new Map([
@@ -21,7 +29,7 @@ const PAGES = new Map([
 const VIEWING_ROLES = ["viewer", "operator", "admin", "approver"];
 
 /** The elements that hold a session's data. They are empty in index.html. */
-const DATA_ELEMENTS = document.querySelectorAll("[id]:empty");
+const DATA_ELEMENTS = document.querySelectorAll("[id]:empty:not(#providers)");
 
 let view = new AbortController();
 /** @type {TokenInfo | undefined} */
@@ -82,7 +90,7 @@ async function fetchIdentity(signal) {
   } catch (error) {
     if (isOutage(error) && !signal.aborted) {
       // The read needs a majority and a rollback does not. The controller that receives an action checks the role.
-      enableActions({ role: "operator", selector: null, components: [] });
+      enableActions([{ role: "operator", components: [] }]);
     }
     throw error;
   }
@@ -91,9 +99,11 @@ async function fetchIdentity(signal) {
 /** @param {TokenInfo} token */
 function setIdentity(token) {
   identity = token;
-  setContent("identity", `${token.name} (${token.role})`);
-  enableActions(token);
-  getElement("audit-link").hidden = token.role !== "admin";
+  const grants = token.grants?.length ? token.grants : [token];
+  const roles = [...new Set(grants.map(({ role }) => role))];
+  setContent("identity", `${token.name} (${roles.join(", ")})`);
+  enableActions(grants, token.selector);
+  getElement("audit-link").hidden = token.role !== "admin" && !(token.role !== "auditor" && roles.includes("auditor"));
   getElement("fleet-link").hidden = token.role === "approver";
   if (!VIEWING_ROLES.includes(token.role)) {
     openView();
@@ -103,6 +113,7 @@ function setIdentity(token) {
 /** Removes the token and its data. The page is not reloaded, because the node that served it may be down. */
 function endSession() {
   clearToken();
+  cancelRenewal();
   identity = undefined;
   openView();
   enableActions(null);
@@ -122,8 +133,16 @@ getElement("sign-in").onsubmit = (event) => {
 getElement("sign-out").onclick = endSession;
 setRejectedTokenListener((message) => {
   endSession();
-  setContent("error-banner", `Not signed in: ${message}`);
-  getElement("error-banner").hidden = false;
+  showSignInError(message);
 });
 addEventListener("hashchange", openView);
-openView();
+if (hasAuthorizationResponse()) {
+  completeSignIn().then(openView, (error) => {
+    openView();
+    showSignInError(error);
+  });
+} else {
+  scheduleRenewal();
+  openView();
+}
+renderProviders();

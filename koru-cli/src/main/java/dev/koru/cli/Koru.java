@@ -5,6 +5,9 @@ import dev.koru.api.Times;
 import dev.koru.cli.access.AuditCommand;
 import dev.koru.cli.access.EmergencyKeyCommand;
 import dev.koru.cli.access.EnrollmentCommand;
+import dev.koru.cli.access.IdentityProviderCommand;
+import dev.koru.cli.access.LoginCommand;
+import dev.koru.cli.access.LogoutCommand;
 import dev.koru.cli.access.PolicyCommand;
 import dev.koru.cli.access.SigningKeyCommand;
 import dev.koru.cli.access.TokenCommand;
@@ -61,6 +64,7 @@ public final class Koru {
             "robot",
             "rollout",
             "token",
+            "identity-provider",
             "trust",
             "emergency-key",
             "webhook");
@@ -155,6 +159,9 @@ public final class Koru {
         groups.put("metric", MetricCommand.class);
         groups.put("robot", RobotCommand.class);
         groups.put("token", TokenCommand.class);
+        groups.put("identity-provider", IdentityProviderCommand.class);
+        groups.put("login", LoginCommand.class);
+        groups.put("logout", LogoutCommand.class);
         groups.put("trust", TrustCommand.class);
         groups.put("emergency-key", EmergencyKeyCommand.class);
         groups.put("policy", PolicyCommand.class);

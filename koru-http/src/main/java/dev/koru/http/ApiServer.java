@@ -2,6 +2,7 @@ package dev.koru.http;
 
 import dev.koru.api.ControllerApi;
 import dev.koru.api.endpoint.Endpoint;
+import dev.koru.http.oidc.JwtAuthenticator;
 import dev.koru.http.route.ApiRoutes;
 import dev.koru.http.route.Authorizer;
 import dev.koru.http.route.ErrorResponses;
@@ -31,13 +32,18 @@ public final class ApiServer implements AutoCloseable {
     /** Threads for accepting, TLS handshakes and parsing, which never block on a client. */
     private static final int IO_THREAD_COUNT = 24;
 
+    /** A JWT with 200 groups exceeds the default of 8 KiB. */
+    private static final int MAX_HEADER_BYTES = 16 * 1024;
+
     private static final int MIN_THREAD_COUNT = 4;
     private static final int STOP_TIMEOUT_SECONDS = 30;
 
     private final Javalin javalin;
     private final @Nullable WebhookDispatcher webhooks;
+    private final @Nullable Authorizer authorizer;
 
-    private ApiServer(Javalin javalin, @Nullable WebhookDispatcher webhooks) {
+    private ApiServer(Javalin javalin, @Nullable WebhookDispatcher webhooks, @Nullable Authorizer authorizer) {
+        this.authorizer = authorizer;
         this.javalin = javalin;
         this.webhooks = webhooks;
     }
@@ -64,7 +70,10 @@ public final class ApiServer implements AutoCloseable {
                         () -> certificates.get().getFirstExpiry().getEpochSecond())
                 .description("When the first of the API's certificates expires")
                 .register(registry);
-        Function<Context, String> metrics = createScraper(controller, registry);
+        Authorizer authorizer = controller == null
+                ? null
+                : new Authorizer(controller.access(), new JwtAuthenticator(controller.access()));
+        Function<Context, String> metrics = createScraper(controller, authorizer, registry);
         WebhookDispatcher webhooks = controller == null ? null : new WebhookDispatcher(controller, registry);
         Javalin javalin = Javalin.start(config -> {
             ConnectionEvictor evictor = new ConnectionEvictor();
@@ -72,11 +81,11 @@ public final class ApiServer implements AutoCloseable {
             ErrorResponses.register(config.routes);
             HealthRoutes.register(config.routes, metrics, readiness, catchUp);
             List<Endpoint<?, ?>> endpoints = List.of();
-            if (controller != null && webhooks != null) {
+            if (controller != null && authorizer != null && webhooks != null) {
                 config.staticFiles.add("/dashboard");
 
                 endpoints = ApiRoutes.register(
-                        config.routes, controller, webhooks, new LeaderTransports(trustRoots), registry);
+                        config.routes, controller, authorizer, webhooks, new LeaderTransports(trustRoots), registry);
             }
             RequestLanes lanes = new RequestLanes(endpoints);
             config.jetty.modifyServer(server -> server.insertHandler(lanes.wrapHandler(evictor)));
@@ -84,16 +93,18 @@ public final class ApiServer implements AutoCloseable {
         if (webhooks != null) {
             webhooks.start();
         }
-        return new ApiServer(javalin, webhooks);
+        if (authorizer != null) {
+            authorizer.jwts().start();
+        }
+        return new ApiServer(javalin, webhooks, authorizer);
     }
 
     private static Function<Context, String> createScraper(
-            @Nullable ControllerApi controller, PrometheusMeterRegistry registry) {
-        if (controller == null) {
+            @Nullable ControllerApi controller, @Nullable Authorizer authorizer, PrometheusMeterRegistry registry) {
+        if (controller == null || authorizer == null) {
             return context -> registry.scrape();
         }
         RolloutMetrics metrics = new RolloutMetrics(controller, registry);
-        Authorizer authorizer = new Authorizer(controller.access());
         return context -> metrics.scrapeMetrics(authorizer.isViewer(context));
     }
 
@@ -105,6 +116,7 @@ public final class ApiServer implements AutoCloseable {
                 new QueuedThreadPool(RequestLanes.countThreads() + IO_THREAD_COUNT, MIN_THREAD_COUNT);
         threadPool.setName("http");
         config.jetty.threadPool = threadPool;
+        config.jetty.modifyHttpConfiguration(http -> http.setRequestHeaderSize(MAX_HEADER_BYTES));
         config.jetty.addConnector(connectorFactory::createConnector);
         config.routes.before(
                 context -> context.header("Cache-Control", "no-store")
@@ -122,6 +134,9 @@ public final class ApiServer implements AutoCloseable {
     public void close() {
         if (webhooks != null) {
             webhooks.close();
+        }
+        if (authorizer != null) {
+            authorizer.jwts().close();
         }
         // Jetty's selector can deadlock when it closes a connection whose response is being sent.
         CompletableFuture.runAsync(javalin::stop, task -> new Thread(task, "http-stop").start())

@@ -7,10 +7,12 @@ import dev.koru.api.Stamp;
 import dev.koru.api.access.Role;
 import dev.koru.api.access.TokenInfo;
 import dev.koru.api.access.TokenSecrets;
+import dev.koru.api.client.EnvironmentProxySelector;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.client.ServerTrust;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.json.Json;
+import dev.koru.runtime.ProxySettings;
 import dev.koru.security.ApiCertificates;
 import dev.koru.security.ClusterAuthority;
 import dev.koru.security.Identity;
@@ -45,8 +47,12 @@ public final class StubNode implements AutoCloseable {
     static final SSLContext TLS =
             ServerTrust.of(AUTHORITY.getTrustRoots().node()).createTlsContext();
     private static final String HOST = "127.0.0.1";
+
+    /** As in a server, this is initialized before the JVM's first HTTP client, which reads the property that it sets. */
+    private static final EnvironmentProxySelector NO_PROXY = new EnvironmentProxySelector(new ProxySettings(Map.of()));
+
     private static final HttpClient HTTP =
-            HttpClient.newBuilder().sslContext(TLS).build();
+            HttpClient.newBuilder().sslContext(TLS).proxy(NO_PROXY).build();
 
     private final Map<String, Function<Object[], Object>> answers = new ConcurrentHashMap<>();
     private final List<MutationContext> mutations = new CopyOnWriteArrayList<>();

@@ -85,6 +85,11 @@ public final class FeatureLevels {
         return getCommittedLevel(settings) >= SEVENTH;
     }
 
+    /** Returns whether the JWTs of OpenID Connect providers can authenticate requests. */
+    public static boolean supportsIdentityProviders(ClusterSettings settings) {
+        return getCommittedLevel(settings) >= SEVENTH;
+    }
+
     /** Returns whether a site cache can have a key, with which it holds the robots of its site. */
     public static boolean supportsSiteNodes(ClusterSettings settings) {
         return getCommittedLevel(settings) >= SEVENTH;

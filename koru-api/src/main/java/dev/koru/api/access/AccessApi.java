@@ -23,6 +23,17 @@ public interface AccessApi {
 
     CompletableFuture<List<TokenInfo>> listTokens();
 
+    CompletableFuture<List<IdentityProvider>> listProviders();
+
+    /** Lists the providers that this replica has last applied. It needs no majority, and completes at once. */
+    CompletableFuture<List<IdentityProvider>> listAppliedProviders();
+
+    /** Adds a provider, or replaces the one with the same name. */
+    CompletableFuture<IdentityProvider> setProvider(MutationContext context, IdentityProvider provider);
+
+    /** Returns the remaining providers. */
+    CompletableFuture<List<IdentityProvider>> deleteProvider(MutationContext context, String name);
+
     /** Lists saved mutations of every kind in log order. */
     CompletableFuture<List<AuditEntry>> listAuditEntries(AuditQuery query);
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param limit maximum number of entries, taken from the start of the result
  * @param from inclusive lower bound of the time
  * @param to exclusive
- * @param actor a token name, {@code gate} or {@code system}
+ * @param actor a token name, a provider's caller, {@code gate} or {@code system}
  * @param action an action such as {@code rollout.approve}, or a subject such as {@code rollout}
  * @param target name of the affected object
  * @param beforeSequence exclusive upper bound of the sequence number

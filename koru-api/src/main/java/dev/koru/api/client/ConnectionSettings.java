@@ -28,6 +28,11 @@ public record ConnectionSettings(
                         : Path.of(readProfile().caCertificateFile()));
     }
 
+    /** Returns whether an option or a variable gives the token. */
+    public boolean hasExplicitToken() {
+        return tokenFile != null || System.getenv("KORU_TOKEN") != null;
+    }
+
     /** Without {@code tokenFile}, the variable {@code KORU_TOKEN} precedes {@code client.yaml}. */
     public String readToken() throws IOException {
         if (tokenFile != null) {

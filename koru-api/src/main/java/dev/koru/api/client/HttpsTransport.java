@@ -309,8 +309,11 @@ public final class HttpsTransport {
     private static ApiException readError(HttpsURLConnection connection) throws IOException {
         // HttpURLConnection discards the body of a 401 response to a streamed request.
         if (connection.getResponseCode() == HttpURLConnection.HTTP_UNAUTHORIZED) {
+            String message = connection.getHeaderField(ApiHeaders.AUTHENTICATION_ERROR);
             connection.disconnect();
-            return ApiException.unauthenticated();
+            return message == null
+                    ? ApiException.unauthenticated()
+                    : new ApiException(ErrorCode.UNAUTHENTICATED, message);
         }
         boolean isErrorStatus = connection.getResponseCode() >= HttpURLConnection.HTTP_BAD_REQUEST;
         try (InputStream input = isErrorStatus ? connection.getErrorStream() : connection.getInputStream()) {

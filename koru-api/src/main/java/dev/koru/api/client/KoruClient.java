@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +27,13 @@ public final class KoruClient {
     private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(10);
 
     private final FailoverTransport transport;
-    private final @Nullable String token;
+    private final Supplier<@Nullable String> token;
     private final @Nullable String idempotencyKey;
     private final Duration retryTimeout;
 
     private KoruClient(
             FailoverTransport transport,
-            @Nullable String token,
+            Supplier<@Nullable String> token,
             @Nullable String idempotencyKey,
             Duration retryTimeout) {
         this.transport = transport;
@@ -56,7 +57,7 @@ public final class KoruClient {
                         endpoints,
                         Optional.empty(),
                         Duration.ZERO),
-                token,
+                () -> token,
                 null,
                 DEFAULT_RETRY_TIMEOUT);
     }
@@ -72,6 +73,11 @@ public final class KoruClient {
     public KoruClient withIdempotencyKey(String key) {
         Validation.requireIdempotencyKey(key);
         return new KoruClient(transport, token, key, retryTimeout);
+    }
+
+    /** Returns a client that asks {@code supplier} for the token of each call, so that a long command can renew it. */
+    public KoruClient withTokenSupplier(Supplier<@Nullable String> supplier) {
+        return new KoruClient(transport, supplier, idempotencyKey, retryTimeout);
     }
 
     public KoruClient withLearnedEndpoints(LearnedEndpoints endpoints) {
@@ -102,7 +108,7 @@ public final class KoruClient {
 
     private <Q, R> R send(Endpoint<Q, R> endpoint, Q parameters, @Nullable RequestBody content) {
         String key = idempotencyKey == null ? UUID.randomUUID().toString() : idempotencyKey;
-        ApiRequest<R> request = ApiRequest.encode(endpoint, parameters, content, token, key);
+        ApiRequest<R> request = ApiRequest.encode(endpoint, parameters, content, token.get(), key);
         if (endpoint.kind() == Endpoint.Kind.REPAIR) {
             // There may be no leader, so any responsive controller will do.
             call(ClusterEndpoints.GET_CLUSTER);

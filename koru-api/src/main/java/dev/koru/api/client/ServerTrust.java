@@ -2,8 +2,8 @@ package dev.koru.api.client;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -47,10 +47,15 @@ public record ServerTrust(List<X509Certificate> authorities, boolean checksDates
 
     /** Reads a file of one or more PEM certificates. */
     public static ServerTrust read(Path file) throws IOException {
-        String message = file + " is not a PEM certificate";
-        try (InputStream input = Files.newInputStream(file)) {
+        return parse(Files.readAllBytes(file), file.toString());
+    }
+
+    /** Parses one or more PEM certificates. {@code source} names them in an error. */
+    public static ServerTrust parse(byte[] pem, String source) {
+        String message = source + " is not a PEM certificate";
+        try {
             List<X509Certificate> authorities =
-                    CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+                    CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(pem)).stream()
                             .map(X509Certificate.class::cast)
                             .toList();
             Validation.require(!authorities.isEmpty(), message);

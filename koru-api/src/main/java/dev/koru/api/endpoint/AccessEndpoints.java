@@ -11,9 +11,11 @@ import dev.koru.api.access.AuditQuery;
 import dev.koru.api.access.Enrollment;
 import dev.koru.api.access.EnrollmentGateways;
 import dev.koru.api.access.EnrollmentRequest;
+import dev.koru.api.access.IdentityProvider;
 import dev.koru.api.access.RenewalRequest;
 import dev.koru.api.access.RobotRevocation;
 import dev.koru.api.access.Role;
+import dev.koru.api.access.SignInOption;
 import dev.koru.api.access.TokenInfo;
 import dev.koru.api.access.TokenRequest;
 import dev.koru.api.fleet.Robot;
@@ -28,6 +30,29 @@ public final class AccessEndpoints {
             Endpoint.of(ACTION, "/tokens", ADMIN, TokenRequest.class, TokenInfo.class, "Create a token");
     public static final Endpoint<NoParameters, TokenInfo> REVOKE_TOKEN =
             Endpoint.of(ACTION, "/tokens/{name}/revoke", ADMIN, NoParameters.class, TokenInfo.class, "Revoke a token");
+    public static final Endpoint<NoParameters, ItemList<IdentityProvider>> LIST_PROVIDERS = Endpoint.ofList(
+            READ, "/identity-providers", ADMIN, NoParameters.class, IdentityProvider.class, "List identity providers");
+    public static final Endpoint<IdentityProvider, IdentityProvider> SET_PROVIDER = Endpoint.of(
+            ACTION,
+            "/identity-providers",
+            ADMIN,
+            IdentityProvider.class,
+            IdentityProvider.class,
+            "Add or replace an identity provider");
+    public static final Endpoint<NoParameters, ItemList<IdentityProvider>> DELETE_PROVIDER = Endpoint.ofList(
+            ACTION,
+            "/identity-providers/{name}/delete",
+            ADMIN,
+            NoParameters.class,
+            IdentityProvider.class,
+            "Delete an identity provider, and list the others");
+    public static final Endpoint<NoParameters, ItemList<SignInOption>> LIST_SIGN_IN_OPTIONS = Endpoint.ofList(
+            READ,
+            "/sign-in-options",
+            null,
+            NoParameters.class,
+            SignInOption.class,
+            "List the providers at which a person can sign in");
     public static final Endpoint<EnrollmentRequest, Enrollment> ENROLL_ROBOT = Endpoint.of(
             ACTION, "/robots/enroll", ENROLLER, EnrollmentRequest.class, Enrollment.class, "Enroll a robot");
     public static final Endpoint<RenewalRequest, Enrollment> RENEW_CERTIFICATE = Endpoint.of(

@@ -98,7 +98,7 @@ public record Endpoint<Q, R>(
     }
 
     static <Q, T> Endpoint<Q, ItemList<T>> ofList(
-            Kind kind, String path, Role role, Class<Q> requestType, Class<T> itemType, String summary) {
+            Kind kind, String path, @Nullable Role role, Class<Q> requestType, Class<T> itemType, String summary) {
         return new Endpoint<>(kind, PATH_PREFIX + path, role, requestType, itemType, true, summary);
     }
 

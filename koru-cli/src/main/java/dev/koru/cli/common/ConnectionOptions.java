@@ -5,6 +5,7 @@ import dev.koru.api.client.ConnectionSettings;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.client.LearnedEndpoints;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,16 @@ public final class ConnectionOptions {
 
     public KoruClient connect() throws IOException {
         ConnectionSettings settings = profile.toSettings(getClusterDirectory());
-        KoruClient client = KoruClient.connect(settings.readEndpoints(), settings.readTrust(), settings.readToken())
+        Path loginFile = LoginSession.getFile(getClusterDirectory());
+        return settings.hasExplicitToken() || !Files.exists(loginFile)
+                ? connectWithToken(settings.readToken())
+                : connectWithToken(null).withTokenSupplier(() -> LoginSession.readToken(loginFile));
+    }
+
+    /** Ignores the token of the options and the cluster directory. */
+    public KoruClient connectWithToken(@Nullable String token) throws IOException {
+        ConnectionSettings settings = profile.toSettings(getClusterDirectory());
+        KoruClient client = KoruClient.connect(settings.readEndpoints(), settings.readTrust(), token)
                 .withRetryTimeout(Duration.ofSeconds(retrySeconds));
         if (settings.endpoints() == null) {
             client = client.withLearnedEndpoints(

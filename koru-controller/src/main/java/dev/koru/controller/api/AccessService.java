@@ -6,13 +6,17 @@ import dev.koru.api.Validation;
 import dev.koru.api.access.AccessApi;
 import dev.koru.api.access.AuditEntry;
 import dev.koru.api.access.AuditQuery;
+import dev.koru.api.access.IdentityProvider;
 import dev.koru.api.access.Role;
 import dev.koru.api.access.TokenInfo;
 import dev.koru.api.access.TokenRequest;
+import dev.koru.api.client.OpenIdClient;
 import dev.koru.api.fleet.Selector;
 import dev.koru.api.json.Json;
+import dev.koru.controller.proto.ChangeAccess;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.StoredIdentityProvider;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.controller.replica.TokenCache;
 import dev.koru.controller.state.Cohorts;
@@ -27,10 +31,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Implements tokens and the audit log. */
+/** Implements tokens, identity providers and the audit log. */
 public final class AccessService implements AccessApi {
+    /** Saves each request with a JWT the decoding of the providers. */
+    private record DecodedProviders(List<StoredIdentityProvider> stored, List<IdentityProvider> providers) {}
+
     private final RequestExecutor requests;
     private final TokenCache tokenCache;
+    private volatile DecodedProviders decodedProviders = new DecodedProviders(List.of(), List.of());
 
     public AccessService(RequestExecutor requests, TokenCache tokenCache) {
         this.requests = requests;
@@ -111,8 +119,60 @@ public final class AccessService implements AccessApi {
     }
 
     @Override
+    public CompletableFuture<List<IdentityProvider>> listProviders() {
+        return requests.readState()
+                .thenApply(state -> readProviders(state.getAccess().getIdentityProvidersList()));
+    }
+
+    @Override
+    public CompletableFuture<List<IdentityProvider>> listAppliedProviders() {
+        List<StoredIdentityProvider> stored = tokenCache.getProviders();
+        DecodedProviders decoded = decodedProviders;
+        if (!decoded.stored.equals(stored)) {
+            decoded = new DecodedProviders(stored, readProviders(stored));
+            decodedProviders = decoded;
+        }
+        return CompletableFuture.completedFuture(decoded.providers);
+    }
+
+    @Override
+    public CompletableFuture<IdentityProvider> setProvider(MutationContext context, IdentityProvider provider) {
+        Command.Builder command = requests.createCommand(
+                        context, "identity_provider.set", provider.name(), StoredDocuments.formatAuditDetail(provider))
+                .setChangeAccess(ChangeAccess.newBuilder()
+                        .setSetIdentityProvider(
+                                StoredDocuments.writeDocument(provider, StoredIdentityProvider.newBuilder())));
+        return requests.checkAndSave(command, state -> {
+                    checkProviderSupport(state);
+                    provider.rules().forEach(rule -> checkComponentNames(rule.components()));
+                    Optional.ofNullable(provider.caCertificatePem()).ifPresent(OpenIdClient::parseTrust);
+                })
+                .thenApply(saved -> provider);
+    }
+
+    @Override
+    public CompletableFuture<List<IdentityProvider>> deleteProvider(MutationContext context, String name) {
+        Command.Builder command = requests.createCommand(context, "identity_provider.delete", name, "")
+                .setChangeAccess(ChangeAccess.newBuilder().setDeleteIdentityProvider(name));
+        return requests.checkAndSave(command, AccessService::checkProviderSupport)
+                .thenApply(state -> readProviders(state.getAccess().getIdentityProvidersList()));
+    }
+
+    @Override
     public CompletableFuture<List<AuditEntry>> listAuditEntries(AuditQuery query) {
         return requests.readState().thenApply(state -> new AuditReader(state).listEntries(query));
+    }
+
+    static List<IdentityProvider> readProviders(List<StoredIdentityProvider> stored) {
+        return stored.stream()
+                .map(provider -> StoredDocuments.readDocument(provider, IdentityProvider.class))
+                .toList();
+    }
+
+    private static void checkProviderSupport(ControllerState state) {
+        if (!FeatureLevels.supportsIdentityProviders(state.getSettings())) {
+            throw ApiException.conflict("an identity provider needs feature level 7; upgrade every node first");
+        }
     }
 
     private static void checkRequest(ControllerState state, TokenRequest request) {

@@ -64,7 +64,7 @@ public final class EnrollmentService implements EnrollmentApi {
     @Override
     public CompletableFuture<Enrollment> enrollRobot(MutationContext context, EnrollmentRequest request) {
         return requests.readState()
-                .thenCompose(state -> checkLostKey(state, context.actor(), request.robotId()))
+                .thenCompose(state -> checkLostKey(state, context, request.robotId()))
                 .thenCompose(state -> {
                     PublicKey key = parseField("public_key_pem", request.publicKeyPem(), Pem::parsePublicKey);
                     String keyDigest = ModelDigests.computeDigest(key.getEncoded());
@@ -72,7 +72,7 @@ public final class EnrollmentService implements EnrollmentApi {
                             .setRobotId(
                                     getUnrevokedRobot(state, request.robotId()).id())
                             .setKeyFingerprint(Enrollments.toFingerprint(keyDigest));
-                    return requests.saveCommand(Commands.createCommand(context.actor())
+                    return requests.saveCommand(RequestExecutor.createUnkeyedCommand(context)
                                     .setOperation(Commands.createOperation(
                                             AuditLog.ENROLL_ACTION,
                                             request.robotId(),
@@ -143,9 +143,10 @@ public final class EnrollmentService implements EnrollmentApi {
     }
 
     /** A robot that has connected has a key, even if a restore has lost its enrollment. Returns {@code state}. */
-    private CompletableFuture<ControllerState> checkLostKey(ControllerState state, String actor, String robotName) {
+    private CompletableFuture<ControllerState> checkLostKey(
+            ControllerState state, MutationContext context, String robotName) {
         int robotId = getUnrevokedRobot(state, robotName).id();
-        if (!Enrollments.mayReplaceLostKey(state, robotId, actor)) {
+        if (!Enrollments.mayReplaceLostKey(state, robotId, RequestExecutor.createUnkeyedCommand(context))) {
             return CompletableFuture.completedFuture(state);
         }
         return partitions

@@ -134,10 +134,7 @@ public final class FleetService implements FleetApi {
     /** Saves one fragment at a time, so that a rollback waits behind one fragment at most. A refused import saves none. */
     private CompletableFuture<Command.Builder> stageImport(
             ControllerState state, Command.Builder command, List<InventoryFragment> fragments) {
-        Policies.checkImport(
-                state,
-                simulateImport(state, command, fragments),
-                command.getOrigin().getActor());
+        Policies.checkImport(state, simulateImport(state, command, fragments), command);
         CompletableFuture<ControllerState> staged = CompletableFuture.completedFuture(state);
         for (InventoryFragment fragment : fragments) {
             staged = staged.thenCompose(previous -> requests.saveCommand(createStagingCommand(fragment)));

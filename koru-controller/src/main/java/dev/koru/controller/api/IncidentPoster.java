@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
+import dev.koru.api.MutationContext;
 import dev.koru.api.Validation;
 import dev.koru.api.report.Incident;
 import dev.koru.api.report.IncidentSummary;
@@ -41,9 +42,9 @@ record IncidentPoster(RequestExecutor requests, PartitionCaller partitions, Cont
     private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(5);
     private static final Duration MAX_AGE = Duration.ofDays(30);
 
-    CompletableFuture<IncidentSummary> postIncidents(String actor, List<Incident> incidents) {
-        return selectUncounted(actor, incidents)
-                .thenCompose(uncounted -> saveAuditRecord(actor, uncounted)
+    CompletableFuture<IncidentSummary> postIncidents(MutationContext caller, List<Incident> incidents) {
+        return selectUncounted(caller, incidents)
+                .thenCompose(uncounted -> saveAuditRecord(caller, uncounted)
                         .thenCompose(saved -> sendIncidents(uncounted))
                         .thenApply(summaries -> summaries.stream()
                                 .reduce(
@@ -51,8 +52,8 @@ record IncidentPoster(RequestExecutor requests, PartitionCaller partitions, Cont
                                         IncidentSummary::addSummary)));
     }
 
-    CompletableFuture<IncidentSummary> previewIncidents(String actor, List<Incident> incidents) {
-        return selectUncounted(actor, incidents).thenApply(uncounted -> {
+    CompletableFuture<IncidentSummary> previewIncidents(MutationContext caller, List<Incident> incidents) {
+        return selectUncounted(caller, incidents).thenApply(uncounted -> {
             int newCount = (int) uncounted.stream()
                     .map(IncidentPosting.Incident::getKeyHash)
                     .distinct()
@@ -67,7 +68,8 @@ record IncidentPoster(RequestExecutor requests, PartitionCaller partitions, Cont
      * <p>A robot that has moved left its keys and its timeline behind, so all partitions are asked first. A former one answers
      * after it has applied the move, and from then on accepts only incidents that name a former cohort.
      */
-    private CompletableFuture<List<IncidentPosting.Incident>> selectUncounted(String actor, List<Incident> incidents) {
+    private CompletableFuture<List<IncidentPosting.Incident>> selectUncounted(
+            MutationContext caller, List<Incident> incidents) {
         Map<String, Integer> cohortIds = findCohortIds(
                 state.getInventory().getTable(),
                 incidents.stream().map(Incident::robotId).collect(Collectors.toSet()));
@@ -98,7 +100,7 @@ record IncidentPoster(RequestExecutor requests, PartitionCaller partitions, Cont
                         }
                     }
                     // Incidents can roll a model back.
-                    Policies.checkIncidents(state, actor, affectedCohortIds);
+                    Policies.checkIncidents(state, RequestExecutor.createUnkeyedCommand(caller), affectedCohortIds);
                     return uncounted;
                 });
     }
@@ -136,14 +138,15 @@ record IncidentPoster(RequestExecutor requests, PartitionCaller partitions, Cont
     }
 
     /** The record precedes the posting, so no incident counts without one. A batch of duplicates changes nothing. */
-    private CompletableFuture<ControllerState> saveAuditRecord(String actor, List<IncidentPosting.Incident> incidents) {
+    private CompletableFuture<ControllerState> saveAuditRecord(
+            MutationContext caller, List<IncidentPosting.Incident> incidents) {
         if (incidents.isEmpty()) {
             return CompletableFuture.completedFuture(state);
         }
         Set<String> metricNames = incidents.stream()
                 .map(IncidentPosting.Incident::getMetricName)
                 .collect(Collectors.toCollection(TreeSet::new));
-        return requests.saveCommand(Commands.createCommand(actor)
+        return requests.saveCommand(RequestExecutor.createUnkeyedCommand(caller)
                 .setOperation(Commands.createOperation(
                         AuditLog.POST_INCIDENTS_ACTION,
                         "incidents",

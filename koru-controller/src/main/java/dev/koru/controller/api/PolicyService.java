@@ -106,7 +106,9 @@ public final class PolicyService implements PolicyApi {
         }
         Stream.concat(policy.overrideTokens().stream(), policy.shadowTokens().stream())
                 .forEach(name -> Validation.require(
-                        AccessControl.findToken(state, name).isPresent(),
+                        AccessControl.findToken(state, name).isPresent()
+                                || AccessService.readProviders(state.getAccess().getIdentityProvidersList()).stream()
+                                        .anyMatch(provider -> name.startsWith(provider.formatActor(""))),
                         "token " + Validation.quote(name) + " does not exist"));
     }
 

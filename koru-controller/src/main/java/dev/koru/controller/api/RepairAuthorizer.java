@@ -2,6 +2,7 @@ package dev.koru.controller.api;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
+import dev.koru.api.access.IdentityProvider;
 import dev.koru.cluster.NodeContext;
 import dev.koru.consensus.LogStatus;
 import dev.koru.controller.peer.NodeReplicas;
@@ -27,6 +28,10 @@ record RepairAuthorizer(NodeContext context, Replica replica, List<NodeReplicas>
     }
 
     private void checkToken(String actor) {
+        if (IdentityProvider.isExternalActor(actor)) {
+            throw ApiException.forbidden(
+                    "a repair needs an API token or authority_signature, because no leader confirms the rules of an identity provider");
+        }
         if (LoggedTokens.mayBeRevoked(replica, actor)) {
             throw ApiException.unauthenticated();
         }

@@ -96,15 +96,15 @@ public final class ReportService implements ReportApi {
     @Override
     public CompletableFuture<IncidentSummary> postIncidents(MutationContext context, IncidentBatch batch) {
         return requests.readState()
-                .thenCompose(state -> new IncidentPoster(requests, partitions, state)
-                        .postIncidents(context.actor(), batch.incidents()));
+                .thenCompose(state ->
+                        new IncidentPoster(requests, partitions, state).postIncidents(context, batch.incidents()));
     }
 
     @Override
     public CompletableFuture<IncidentSummary> previewIncidents(MutationContext context, IncidentBatch batch) {
         return requests.readState()
-                .thenCompose(state -> new IncidentPoster(requests, partitions, state)
-                        .previewIncidents(context.actor(), batch.incidents()));
+                .thenCompose(state ->
+                        new IncidentPoster(requests, partitions, state).previewIncidents(context, batch.incidents()));
     }
 
     @Override

@@ -1,11 +1,11 @@
 package dev.koru.controller.api;
 
 import dev.koru.api.MutationContext;
+import dev.koru.api.access.Grant;
 import dev.koru.controller.peer.Futures;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.CommandOrBuilder;
 import dev.koru.controller.proto.ControllerState;
-import dev.koru.controller.proto.Origin;
 import dev.koru.controller.replica.Replica;
 import dev.koru.controller.state.AuditLog;
 import dev.koru.controller.state.Commands;
@@ -57,10 +57,23 @@ public final class RequestExecutor {
         return random.nextLong(1, maximum);
     }
 
+    /** Creates a command with the actor and the permissions of {@code context}, but without its idempotency key. */
+    static Command.Builder createUnkeyedCommand(MutationContext context) {
+        Command.Builder command = Commands.createCommand(context.actor());
+        Grant grant = context.grant();
+        if (grant != null) {
+            command.getExternalTokenBuilder()
+                    .setName(context.actor())
+                    .setRole(grant.role().name())
+                    .addAllComponents(grant.components());
+        }
+        return command;
+    }
+
     Command.Builder createCommand(MutationContext context, String action, String target, String detail) {
-        return Commands.createCommand(
-                        Origin.newBuilder().setActor(context.actor()).setIdempotencyKey(context.idempotencyKey()))
-                .setOperation(Commands.createOperation(action, target, detail));
+        Command.Builder command = createUnkeyedCommand(context);
+        command.getOriginBuilder().setIdempotencyKey(context.idempotencyKey());
+        return command.setOperation(Commands.createOperation(action, target, detail));
     }
 
     /** Creates a command whose decisions and audit record carry the operator's {@code reason}. */

@@ -163,7 +163,8 @@ public final class UploadService implements UploadApi {
             ControllerState state = requests.getReplica().getState();
             requireUpgrade(state, "an upload can be cancelled");
             matches.forEach(upload -> Models.findKeptModel(state, upload.digest())
-                    .ifPresent(manifest -> Policies.checkComponent(state, context.actor(), manifest)));
+                    .ifPresent(manifest ->
+                            Policies.checkComponent(state, RequestExecutor.createUnkeyedCommand(context), manifest)));
             matches.forEach(upload -> tracker.abandonUpload(upload.digest()));
             return matches;
         });

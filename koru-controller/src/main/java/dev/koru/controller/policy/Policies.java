@@ -3,6 +3,7 @@ package dev.koru.controller.policy;
 import dev.koru.api.ApiException;
 import dev.koru.api.policy.Policy;
 import dev.koru.controller.proto.Command;
+import dev.koru.controller.proto.CommandOrBuilder;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.RolloutRecord;
@@ -44,7 +45,7 @@ public final class Policies {
     public static void checkCommand(ControllerState clusterState, Command command) {
         ControllerState state = ComponentStates.selectByCommand(clusterState, command);
         try {
-            AccessControl.findToken(state, command.getOrigin().getActor()).ifPresent(token -> {
+            AccessControl.findActorToken(state, command).ifPresent(token -> {
                 ComponentScope.checkCommand(state, token, command);
                 TokenScope.checkCommand(state, token, command);
                 findIntroducedModel(state, command).ifPresent(model -> SigningKeys.checkSigner(state, model));
@@ -60,22 +61,22 @@ public final class Policies {
         }
     }
 
-    /** Throws {@link ApiException} unless {@code actor} may post incidents in {@code cohortIds}. They count in every component. */
-    public static void checkIncidents(ControllerState state, String actor, BitSet cohortIds) {
-        AccessControl.findToken(state, actor).ifPresent(token -> {
+    /** Throws {@link ApiException} unless the actor of {@code command} may post incidents in {@code cohortIds}. They count in every component. */
+    public static void checkIncidents(ControllerState state, CommandOrBuilder command, BitSet cohortIds) {
+        AccessControl.findActorToken(state, command).ifPresent(token -> {
             ComponentScope.checkUnlimited(token, "an incident");
             TokenScope.checkCohorts(state, token, cohortIds, "");
         });
     }
 
-    /** Throws {@link ApiException} if {@code actor} is limited to other components than that of {@code model}. */
-    public static void checkComponent(ControllerState state, String actor, ModelManifest model) {
-        AccessControl.findToken(state, actor).ifPresent(token -> ComponentScope.checkModel(token, model));
+    /** Throws {@link ApiException} if the actor of {@code command} is limited to other components than that of {@code model}. */
+    public static void checkComponent(ControllerState state, CommandOrBuilder command, ModelManifest model) {
+        AccessControl.findActorToken(state, command).ifPresent(token -> ComponentScope.checkModel(token, model));
     }
 
-    /** Throws {@link ApiException} if {@code actor} may not issue the import that leads from {@code before} to {@code after}. */
-    public static void checkImport(ControllerState before, ControllerState after, String actor) {
-        AccessControl.findToken(before, actor).ifPresent(token -> {
+    /** Throws {@link ApiException} if the actor of {@code command} may not issue the import that leads from {@code before} to {@code after}. */
+    public static void checkImport(ControllerState before, ControllerState after, CommandOrBuilder command) {
+        AccessControl.findActorToken(before, command).ifPresent(token -> {
             ComponentScope.checkUnlimited(token, "a change of the inventory");
             new RolloutRules(getPolicy(before), token).checkImport(before, after);
         });

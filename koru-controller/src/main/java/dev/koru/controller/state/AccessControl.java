@@ -3,13 +3,16 @@ package dev.koru.controller.state;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.Validation;
+import dev.koru.api.access.IdentityProvider;
 import dev.koru.api.access.Role;
 import dev.koru.api.rollout.Decision;
 import dev.koru.controller.migration.ControllerFeature;
 import dev.koru.controller.proto.AccessState;
 import dev.koru.controller.proto.ChangeAccess;
+import dev.koru.controller.proto.CommandOrBuilder;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
+import dev.koru.controller.proto.StoredIdentityProvider;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.protocol.wire.Revocations;
 import java.time.Duration;
@@ -21,6 +24,7 @@ import java.util.OptionalInt;
 public final class AccessControl {
     private static final Duration DEFAULT_ENROLLER_VALIDITY = Duration.ofDays(30);
     private static final int MAX_TOKEN_COUNT = 10_000;
+    private static final int MAX_PROVIDER_COUNT = 16;
 
     private AccessControl() {}
 
@@ -28,6 +32,18 @@ public final class AccessControl {
         return state.getTokensList().stream()
                 .filter(token -> token.getName().equals(name))
                 .findFirst();
+    }
+
+    /** Returns the token that limits {@code command}, or empty if the gate or the system has issued it. */
+    public static Optional<TokenRecord> findActorToken(ControllerStateOrBuilder state, CommandOrBuilder command) {
+        String actor = command.getOrigin().getActor();
+        if (!IdentityProvider.isExternalActor(actor)) {
+            return findToken(state, actor);
+        }
+        if (!command.hasExternalToken()) {
+            throw ApiException.forbidden("the command of " + Validation.quote(actor) + " has no role");
+        }
+        return Optional.of(command.getExternalToken());
     }
 
     public static boolean isAdmin(TokenRecord token) {
@@ -67,9 +83,35 @@ public final class AccessControl {
             case ENROLLMENT_GATEWAYS -> access.setEnrollmentGateways(command.getEnrollmentGateways());
             case TRUST_CHAIN -> TrustControl.extendChain(transaction, command.getTrustChain());
             case EMERGENCY_KEY -> TrustControl.saveEmergencyKey(transaction, command.getEmergencyKey());
+            case SET_IDENTITY_PROVIDER -> setProvider(access, command.getSetIdentityProvider());
+            case DELETE_IDENTITY_PROVIDER ->
+                access.removeIdentityProviders(findProviderIndex(access, command.getDeleteIdentityProvider())
+                        .orElseThrow(() -> ApiException.notFound("identity provider "
+                                + Validation.quote(command.getDeleteIdentityProvider()) + " does not exist")));
             case CHANGE_NOT_SET -> throw ApiException.invalid("the command has no change");
         }
         transaction.getState().setAccess(access);
+    }
+
+    /** An issuer has one provider, because a person with two names could approve their own rollout. */
+    private static void setProvider(AccessState.Builder access, StoredIdentityProvider provider) {
+        findProviderIndex(access, provider.getName()).ifPresent(access::removeIdentityProviders);
+        for (StoredIdentityProvider other : access.getIdentityProvidersList()) {
+            if (other.getIssuer().equals(provider.getIssuer())) {
+                throw ApiException.conflict("identity provider '" + other.getName() + "' has the same issuer");
+            }
+        }
+        if (access.getIdentityProvidersCount() >= MAX_PROVIDER_COUNT) {
+            throw ApiException.conflict(
+                    "the cluster has reached the limit of " + MAX_PROVIDER_COUNT + " identity providers");
+        }
+        access.addIdentityProviders(provider);
+    }
+
+    private static OptionalInt findProviderIndex(AccessState.Builder access, String name) {
+        return Lists.findIndex(
+                access.getIdentityProvidersList(),
+                provider -> provider.getName().equals(name));
     }
 
     /** Rejects a command that was authenticated before its token was revoked. */

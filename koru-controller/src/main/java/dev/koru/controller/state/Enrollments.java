@@ -5,6 +5,7 @@ import dev.koru.api.Validation;
 import dev.koru.controller.proto.AccessState;
 import dev.koru.controller.proto.AuditRecord;
 import dev.koru.controller.proto.ChangeAccess;
+import dev.koru.controller.proto.CommandOrBuilder;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.EnrollmentPage;
@@ -62,11 +63,11 @@ public final class Enrollments {
         return excludesCohorts(state, DesiredStates.findAssignedCohorts(state, digest));
     }
 
-    /** Returns whether {@code actor} could replace a key that a restore has lost, although only an admin may replace one. */
-    public static boolean mayReplaceLostKey(ControllerState state, int robotId, String actor) {
+    /** Returns whether the actor of {@code command} could replace a key that a restore has lost, although only an admin may replace one. */
+    public static boolean mayReplaceLostKey(ControllerState state, int robotId, CommandOrBuilder command) {
         return state.getStamp().getGeneration() > 1
                 && getFingerprint(state.getAccess(), robotId) == UNKNOWN_KEY
-                && AccessControl.findToken(state, actor)
+                && AccessControl.findActorToken(state, command)
                         .filter(AccessControl::isAdmin)
                         .isEmpty();
     }
@@ -128,9 +129,7 @@ public final class Enrollments {
             }
         } else if (isEnrolled(state, robotId)
                 && getFingerprint(state.getAccess(), robotId) != command.getKeyFingerprint()
-                && AccessControl.findToken(state, transaction.getOrigin().getActor())
-                        .filter(AccessControl::isAdmin)
-                        .isEmpty()) {
+                && transaction.findActorToken().filter(AccessControl::isAdmin).isEmpty()) {
             throw ApiException.conflict(
                     "robot " + Validation.quote(state.getInventory().getTable().getRobotNames(robotId))
                             + " is enrolled with another key; if that key is lost, an admin can run 'koru enrollment reset'");

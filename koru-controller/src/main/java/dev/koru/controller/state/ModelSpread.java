@@ -46,7 +46,8 @@ final class ModelSpread {
 
     private static boolean mayOverride(Transaction transaction) {
         ControllerState before = transaction.getPreviousState();
-        return AccessControl.findToken(before, transaction.getOrigin().getActor())
+        return transaction
+                .findActorToken()
                 .map(token -> AccessControl.mayOverride(before, token))
                 .orElse(true);
     }

@@ -7,9 +7,11 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.Origin;
 import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.controller.proto.TokenRecord;
 import dev.koru.protocol.wire.Evidence;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The changes of one command. They are discarded if the command is rejected with an {@link ApiException}. */
@@ -83,6 +85,11 @@ public final class Transaction {
 
     public ControllerState.Builder getState() {
         return state;
+    }
+
+    /** See {@link AccessControl#findActorToken}. */
+    Optional<TokenRecord> findActorToken() {
+        return AccessControl.findActorToken(previousState, command);
     }
 
     Origin getOrigin() {

@@ -3,6 +3,7 @@ package dev.koru.http.route;
 import static java.util.Objects.requireNonNull;
 
 import dev.koru.api.MutationContext;
+import dev.koru.api.access.Grant;
 import dev.koru.api.access.TokenInfo;
 import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,10 @@ record ApiCall<Q>(@Nullable TokenInfo caller, String idempotencyKey, String name
     }
 
     MutationContext context() {
-        return new MutationContext(requireCaller().name(), idempotencyKey);
+        TokenInfo token = requireCaller();
+        return new MutationContext(
+                token.name(),
+                idempotencyKey,
+                token.grants().isEmpty() ? null : new Grant(token.role(), token.components()));
     }
 }

@@ -20,12 +20,12 @@ public final class ApiRoutes {
     public static List<Endpoint<?, ?>> register(
             RoutesConfig routes,
             ControllerApi controller,
+            Authorizer authorizer,
             WebhookDispatcher webhooks,
             Supplier<HttpsTransport> leaderTransport,
             MeterRegistry registry) {
         RunningRequests runningRequests = new RunningRequests();
-        EndpointRouter router = new EndpointRouter(
-                routes, new Authorizer(controller.access()), leaderTransport, registry, runningRequests);
+        EndpointRouter router = new EndpointRouter(routes, authorizer, leaderTransport, registry, runningRequests);
         router.bind(
                 ClusterEndpoints.GET_REQUEST_STATE,
                 call -> runningRequests.fetchState(call.request().idempotencyKey(), controller.cluster()));
@@ -37,7 +37,7 @@ public final class ApiRoutes {
         MetricRoutes.bindEndpoints(router, controller.metrics());
         RobotRoutes.bindEndpoints(router, controller.robots(), controller.holds(), controller.pins());
         ClusterRoutes.bindEndpoints(router, controller.cluster());
-        AccessRoutes.bindEndpoints(router, controller.access(), controller.enrollment());
+        AccessRoutes.bindEndpoints(router, authorizer, controller.enrollment());
         PolicyRoutes.bindEndpoints(router, controller.policy());
         TrustRoutes.bindEndpoints(router, controller.trust());
         WebhookRoutes.bindEndpoints(router, controller.webhooks(), webhooks);

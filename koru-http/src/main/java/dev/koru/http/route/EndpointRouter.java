@@ -114,13 +114,13 @@ final class EndpointRouter {
         boolean hasReadUpload = false;
         try {
             if (endpoint.role() != null) {
-                caller = authorizer.authenticateCaller(context);
+                caller = authorizer.authenticateCaller(context, endpoint::admitsRole);
                 Authorizer.requireRole(caller, endpoint);
             }
             call = RequestDecoder.decodeCall(context, endpoint, caller, body);
             if (caller != null && endpoint.kind().isUpload()) {
                 // A body can be read only once, so a follower must learn that it has to forward before it reads.
-                ControllerCalls.awaitResult(authorizer.access().confirmToken(caller.name()));
+                ControllerCalls.awaitResult(authorizer.confirmCaller(caller));
                 hasReadUpload = true;
             }
             return executeCall(endpoint, handler, call);

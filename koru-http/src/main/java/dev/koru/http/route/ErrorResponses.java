@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 /** Writes every failure as an {@link ErrorResponse}. */
 public final class ErrorResponses {
     private static final Logger LOGGER = LoggerFactory.getLogger(ErrorResponses.class);
+    private static final int MAX_HEADER_LENGTH = 1000;
 
     private ErrorResponses() {}
 
@@ -33,6 +34,10 @@ public final class ErrorResponses {
     private static void writeError(ApiException exception, Context context) {
         if (exception.code() == ErrorCode.UNAUTHENTICATED) {
             context.header("WWW-Authenticate", "Bearer");
+            String message = exception.getMessage().replaceAll("\\P{Print}", "?");
+            context.header(
+                    ApiHeaders.AUTHENTICATION_ERROR,
+                    message.substring(0, Math.min(message.length(), MAX_HEADER_LENGTH)));
         }
         if (exception.isProvisional()) {
             // Not a field of the body, because earlier clients reject unknown ones.

@@ -1,0 +1,2 @@
+/** Authenticates the JWTs of OpenID Connect providers. */
+package dev.koru.http.oidc;
