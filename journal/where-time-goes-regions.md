@@ -117,6 +117,6 @@ stolen and idle time were 6, 6, 10 and 78% on the controllers, 6, 4, 8 and 81% o
 
 - **Missed looks.** In three of ten rollouts the order came 476 to 877 ms after the reference gate's alarm, and in the others within 45 ms. Looks happen only at the ends of fixed windows,
   so a gate that lacks a few events at one look waits for the next significant one. That is the probable cause: the controllers were mostly idle, but their looks were not logged.
-  A test that is valid at every event would remove this step.
+  A [test at every event](every-event-tests.md) has since replaced the short windows.
 - **The last robots** of C's second and third rollout all ran on one machine, whose generator lagged by 672 ms in the second. Part of that tail is the load generator.
 - **Three components** cost 1.3 to 1.5 times the server CPU time of one, against an aim of 1.2. The ingest nodes rose most, from 0.7 to 1.3 cores. They were not profiled.
