@@ -10,12 +10,15 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Downloads whole models: first a release's listing file, and then, once the disk has room for all of them, its files.
  * Call it, and receive its events, on the event loop of its context.
  */
 public final class ModelFetcher {
+    private static final Logger LOG = LoggerFactory.getLogger(ModelFetcher.class);
     private static final int MAX_CONCURRENT_FILES = 64;
     private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
@@ -63,6 +66,7 @@ public final class ModelFetcher {
         private Plan plan = new Plan(new FileList(), 0, 0, 0);
         private int startedCount;
         private long receivedBytes;
+        private boolean hasFailed;
 
         Fetch(ModelManifest model, String group, BlockingCall<FileList> planner, ModelDownloader.Listener listener) {
             this.model = model;
@@ -164,6 +168,10 @@ public final class ModelFetcher {
 
         private void onFailure(IOException cause) {
             if (fetches.contains(this)) {
+                if (!hasFailed) {
+                    hasFailed = true;
+                    LOG.warn("Cannot store model {}, retrying: {}", model.getDigest(), cause.getMessage());
+                }
                 retry = context.eventLoop().schedule(RETRY_DELAY, this::start);
                 listener.onAttemptFailed("cannot store the model: " + cause.getMessage());
             }

@@ -7,6 +7,7 @@ final class DownloadMeter {
     private static final long MIN_UPDATE_MILLIS = 5000;
 
     private DownloadStatus status;
+    private int percent;
     private long sampleMillis;
 
     /** Negative until the first bytes of a period of progress. Those may have been stored before. */
@@ -21,7 +22,7 @@ final class DownloadMeter {
     }
 
     void recordProgress(long receivedBytes, long sizeBytes, long nowMillis) {
-        int percent = (int) Math.min(99, 100.0 * receivedBytes / Math.max(1, sizeBytes));
+        percent = (int) Math.min(99, 100.0 * receivedBytes / Math.max(1, sizeBytes));
         if (sampleBytes < 0 || receivedBytes < sampleBytes) {
             sampleMillis = nowMillis;
             sampleBytes = receivedBytes;
@@ -36,8 +37,9 @@ final class DownloadMeter {
         }
     }
 
-    /** The time of a pause does not count towards the rate. */
+    /** The time of a pause does not count towards the rate. No later update would carry the progress before it. */
     void recordPause() {
+        status = status.toBuilder().setPercent(percent).build();
         sampleBytes = -1;
     }
 }
