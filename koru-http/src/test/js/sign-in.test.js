@@ -95,11 +95,13 @@ test("a person signs the CLI in, and cannot approve their own rollout", async ()
   await page.close();
   assert.equal((await login).stdout, "Signed in as corp:alice@example.com (operator of main)\n");
 
+  const stages = [{ percent: 10, require_approval: true }, { percent: 100 }];
+  await cluster.startSpec({ name: "picker", model: "v2", stages });
   const loginFile = join(cluster.directory, ".koru/login.json");
   const session = JSON.parse(await readFile(loginFile, "utf8"));
   await writeFile(loginFile, JSON.stringify({ ...session, expires_at: "2000-01-01T00:00:00Z" }));
-  const stages = [{ percent: 10, require_approval: true }, { percent: 100 }];
-  await cluster.startSpec({ name: "picker", model: "v2", stages });
+  // This command has the shortest class path.
+  await cluster.runCommand("rollout", "status", "picker");
   assert.notEqual(JSON.parse(await readFile(loginFile, "utf8")).refresh_token, session.refresh_token);
   await assertRefused(
     cluster.runCommand("rollout", "approve", "picker"),
