@@ -22,4 +22,4 @@ good ones. After the rollback of another component, a gate now waits 8 s with it
 With two harmful components, the excess incidents did not change (median 300 and 305, and 107 and 109 at a lower rate). A first version
 judged at once, from debounced events. It doubled them, because a flood has few such events.
 
-Two harmful components still confound each other, and dense metrics are not discounted: see the [known issues](../docs/known-issues.md#the-gate).
+Two harmful components still confounded each other, until gates [attributed their findings](component-blame.md).

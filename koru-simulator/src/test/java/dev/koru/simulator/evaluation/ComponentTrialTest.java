@@ -3,9 +3,13 @@ package dev.koru.simulator.evaluation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.koru.gate.offline.OfflineGate;
+import dev.koru.gate.state.ConcurrentRollouts;
+import dev.koru.simulator.fleet.FleetModel;
 import dev.koru.simulator.scenario.Scenario;
 import dev.koru.simulator.scenario.ScenarioLoader;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -113,6 +117,26 @@ class ComponentTrialTest {
                         .toList());
 
         assertThat(effects.get(1)).noneMatch(List::isEmpty).isEqualTo(effects.get(0));
+    }
+
+    @Test
+    void narrowFirstStagesAvoidEachOther() {
+        FleetModel model = FleetModel.create(
+                ScenarioLoader.parse("""
+                fleet: {robots: 320, sites: 8, cohorts: 40}
+                rollout: {allow_unwatched: true, stages: [{percent: 5}, {percent: 100}]}
+                """),
+                1);
+        ConcurrentRollouts rollouts = new ConcurrentRollouts();
+        List<Integer> canaryIds = new ArrayList<>();
+        for (String component : List.of("perception", "grasping", "navigation")) {
+            OfflineGate gate = GateInputs.createGate(model, 0);
+            gate.joinRollouts(rollouts, component);
+            // With one seed, independent draws would be equal.
+            canaryIds.addAll(gate.start(GateInputs.createSpec(model), 1).getAdvance().getAddedCohortIdsList());
+        }
+
+        assertThat(canaryIds).hasSize(6).doesNotHaveDuplicates();
     }
 
     @Test
