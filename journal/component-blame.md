@@ -3,7 +3,7 @@
 ## Problem
 
 Each gate knew of another only that it had been rolled back. The suspicion was that the randomization tests are not exact beside other rollouts. That was wrong:
-in 200 trials of `two-harmful`, all 20 false rollbacks came from `rate` (16, also through reversals) and `gross_harm` (4), and none from `look`, `count` or `probe`.
+in 200 trials of `two-harmful` on separate fleets, all 20 false rollbacks came from `rate` (15, also through reversals) and `gross_harm` (5), and none from `look`, `count` or `probe`.
 
 - Those rules assume Poisson counts and rare shocks. With stages of 50% on 18 cohorts, a harmless candidate's canaries often are most of the flooding ones.
 - Their confirmations switch at fixed times. All gates see one onset, so all withdraw in the same second, and each saw the rise end with its own switch.

@@ -121,19 +121,18 @@ class ComponentTrialTest {
 
     @Test
     void narrowFirstStagesAvoidEachOther() {
-        FleetModel model = FleetModel.create(
-                ScenarioLoader.parse("""
+        FleetModel model = FleetModel.create(ScenarioLoader.parse("""
                 fleet: {robots: 320, sites: 8, cohorts: 40}
                 rollout: {allow_unwatched: true, stages: [{percent: 5}, {percent: 100}]}
-                """),
-                1);
+                """), 1);
         ConcurrentRollouts rollouts = new ConcurrentRollouts();
         List<Integer> canaryIds = new ArrayList<>();
         for (String component : List.of("perception", "grasping", "navigation")) {
             OfflineGate gate = GateInputs.createGate(model, 0);
             gate.joinRollouts(rollouts, component);
             // With one seed, independent draws would be equal.
-            canaryIds.addAll(gate.start(GateInputs.createSpec(model), 1).getAdvance().getAddedCohortIdsList());
+            canaryIds.addAll(
+                    gate.start(GateInputs.createSpec(model), 1).getAdvance().getAddedCohortIdsList());
         }
 
         assertThat(canaryIds).hasSize(6).doesNotHaveDuplicates();
