@@ -1,6 +1,6 @@
 # Where the time goes, with regions
 
-**At 42,000 robots the machines wait for the statistics, and then for the last robot's packet. At 1,000,000, each controller's gate thread is the bottleneck.**
+**At 42,000 robots the machines wait for the statistics, and then for the last robot's packet. At 1,000,000, the burst of orders loses packets, and after a region's loss each controller's gate thread is the bottleneck.**
 
 ## Questions for separate machines
 
@@ -120,3 +120,43 @@ stolen and idle time were 6, 6, 10 and 78% on the controllers, 6, 4, 8 and 81% o
   A [test at every event](every-event-tests.md) has since replaced the short windows.
 - **The last robots** of C's second and third rollout all ran on one machine, whose generator lagged by 672 ms in the second. Part of that tail is the load generator.
 - **Three components** cost 1.3 to 1.5 times the server CPU time of one, against an aim of 1.2. The ingest nodes rose most, from 0.7 to 1.3 cores. They were not profiled.
+
+## With tests at every event
+
+Runs D and L are `5d54b803` at 42,000 robots, on run C's layout, with seeds 9401 and 9402; L has three components. Neither history has a violation. Run N is `f4f0b43e` at 1,000,000 robots, with seed 9404.
+Each ran once, without an old build beside it. They add the [tests at every event](every-event-tests.md) and the [gateways' changes](gateway-cpu.md). Hosts stole 1 to 16% of the gateways' CPU time, less than in run C.
+
+**N's history is unchecked.** One worker machine started three minutes late, which used the budget of the third rollout and of the check.
+
+| Phase, ms | D | D: east; west; Europe cut off | D: ingest frozen | L | N | N: east cut off |
+|---|---|---|---|---|---|---|
+| Onset to the reference gate's alarm | 1,838; 1,010; 1,130 | 1,723; 678; 1,702 | 1,116 | 1,716; 982; 1,107 | 858 | 538 |
+| That alarm to the first order | 69; 56; 79 | -159; 137; 84 | **411** | **217**; 72; 104 | **384** | **5,373** |
+| Order to half of the robots | 125; 114; 103 | 121; 147; 108 | 127 | 143; 110; 126 | 218 | 219 |
+| to 90% | 241; 195; 175 | 177; 211; 172 | 177 | 263; 240; 208 | 385 | 386 |
+| to 99% | 352; 281; 236 | 236; 258; 258 | 218 | 426; 348; 335 | 772 | 777 |
+| to the last | 527; 379; 310 | 686; 588; 704 | 304 | 700; 577; 810 | **2,230** | **6,964** |
+| Workers finished: half; 90%; last, of the last rollout | 227; 279; 310 | 393; 522; 704 | 237; 290; 304 | 371; 458; 810 | 758; 1,083; 2,230 | 2,359; 4,740; 6,964 |
+| `evidence_to_revert` (limit 180; 190 in N) | 596; 435; 389 | 527; 725; 788 | 715 | **917; 649; 914** | **2,614** | **12,337** |
+| `onset_to_revert` | 2,639; 1,649; 1,720 | 2,453; 1,605; 2,692 | 2,033 | 3,047; 1,955; 2,664 | 4,467 | **13,078** |
+| Server cores in the storm | 3.5; 3.0; 2.9 | | | 4.1; 3.5; 3.2 | 60.5 | 58.7, before the cut |
+
+The cuts began about 2 s before the onset, and in N 1.5 to 4 s before it, because the partition took that long to reach every machine. After each cut of D, 99% delivered again within 5.1 to 5.9 s, with 1.0 dials per lost connection.
+Three components cost 1.10 to 1.17 times the CPU time of one, but 1.5 to 2.3 times the `evidence_to_revert`, nearly all in the last tenth of the robots. The cause is not known.
+
+| Share of the cores up to the 90%: Java; kernel and tunnel; stolen; idle | D, third rollout | N | Disks busy |
+|---|---|---|---|
+| Controller | 9; 6; 9; 77% | 20; 16; 7; 58% | 0% |
+| Ingest | 4; 3; 5; 86% | 14; 11; 9; 64% | 4%; 10% |
+| Gateway | 14; 16; 2; 69% | 17; 21; 13; 49% | 1%; 5% |
+
+N carried 9.9 million reports/s at **6.0 µs** each: 4.2 on the gateways, 1.5 on the ingest nodes and 0.3 on the controllers. It had no election from the robots' connection until the cut. One came before that, and six more in the 35 s after those of the heal.
+With the east cut off, at most 216,000 robots were stale in a 5 s sample, and under 1% from about 21 s on.
+
+What stands in the way at 1,000,000:
+
+1. **After a cut, the gate thread is saturated** on both remaining controllers, for at least 9 s. Gateways then send gauges for the delayed partitions. With 17 robots of a cohort on as many gateways, that is nearly a row per robot,
+   and `GatewayGauges.addGauges` subtracts and adds each row through several cache misses. It had 30 to 39% of the thread's samples, the partitions' updates 26 to 28%, and the detectors 21 to 25%. Sums in flat arrays for each model, outside that thread, should remove the first.
+2. **The order's burst loses packets.** The gateways retransmitted 9.4% up to the 90% of the first rollout, against 0.6% before it. The last 0.1% of the robots then took another second.
+3. **A rollout's start closes connections**: 500,000 in the first, while downloads began, with a freshness p99 of 5 s. No fault was injected. Download connections may be among those counted.
+4. Ingest nodes still had collection pauses of up to 456 ms.
