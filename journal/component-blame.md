@@ -96,7 +96,7 @@ A further 11% had a probe of throughput, but so had 43 of 400 trials without har
 Component seeds excused the rollback of a good model once another component had had a bad one. Without that, seeds 1, 5, ... 237 passed at `01d01843`.
 At `f4f0b43e`, none of 48 seeds from 51000001, in steps of 4, rolled back a good model or ran a forbidden combination. But 4 of the 24 with requirements broke `ROBOT_STOPPED`, also with the checker of `0dd90a0f`:
 51000005, 51000077, 51000133 and 51000189. In the two that were read, the required component had no model for 0 and 554 ms. Its dependent apparently had an incompatible model only as a preload or
-a fallback, which `RequirementGuard` counts and the checker cannot see. A preload without a permit need not count.
+a fallback, which `RequirementGuard` counts and the checker did not. The checker of `46757c1f` accepts such a stop, and the four runs pass it. A preload without a permit need not count.
 
 ## Open
 
