@@ -6,7 +6,7 @@ A withdrawal is cheap and reversible, so it now needs only moderate posterior od
 
 ## Result
 
-These are the figures of the first version. The [second](#second-version) is the current one.
+These are the figures of the first version. The [third](#third-version) is the current one.
 
 `drawn/harm` at 2,000 robots, seed 20261, which was not used for tuning: 200 paired trials, four per fleet. Times are medians.
 
@@ -110,10 +110,95 @@ The rest comes from second proofs, after a verdict on a part of the harmed scope
 With tenfold harm at 500 of 10,000 sites, a tick grew from 0.14 to 1.1 s of CPU time within a minute, because each anomaly read the event logs for every open probe. It now asks only the probes that have its cohorts.
 The tick that decided harm in the whole fleet took 1.4 s, mostly in the gross harm rule, which repeated its test for every class, and in the evidence. It now skips the classes, and looks pause after a significant one. Neither was measured again.
 
+## Third version
+
+The second version missed the median excess, the rollback time and the cost of a good week, and it kept a wide rise on both models on the old model for two hours.
+All figures here are from tuning seeds, at 2,000 robots. None is a result on the fixed seeds.
+
+### The holdout
+
+A rise that continues on the old model is a surge, or harm that outlasts a switch. Only time on the old model tells them apart, but a sample suffices for that.
+A wide scope now returns after six minutes with its level accepted, except for a third. If the rise ends in that third, the accepted level ends, the detector finds the rise on the
+candidate, and the same probe continues with a proof. `carry-over` and `long-carry-over` had 0.4 to 0.8 times the excess of `9eedafde`.
+
+### What each change gave
+
+Changes were measured in groups, because a run of 168 trials takes two minutes and its geometric mean has a standard error of about 3%. Each row is relative to the one above it with the same seed.
+
+| Change | Seed, trials | Median excess | Geometric mean | Median rollback |
+|---|---|---|---|---|
+| Second version with the holdout | 101, 168 | 52.2 | 55.3 | 8,031 s |
+| 40% of a tier's budget for its first proof; one bet instead of two; no spared cohorts just after a stage's start | 101, 168 | 49.3 | 52.8 | 7,411 s |
+| Rarer returns, 96 cohorts, a wait of 10 minutes, higher levels after a rollback (`dd8fb6e7`) | 101, 168 | 48.5 | 50.4 | 7,718 s |
+| The same commit | 103, 336 | 51.0 | 53.3 | 9,004 s |
+| Wald's bounds instead of an event limit, and rarer returns again | 103, 336 | 50.3 | 52.9 | 8,852 s |
+| First bets on x5 instead of the detector's estimate | 103, 336 | 50.0 | 51.5 | 7,313 s |
+
+The largest probability of a return then went from 0.25 to 0.22, unmeasured, to trade that time for excess.
+A Monte Carlo model of one cohort predicted 8 to 12% fewer events per proof from Wald's bounds. The trials showed 1%, and I do not know why.
+A trial with an excess of 35 to 70 has 15 before its first probe, 31 until its first rollback and 2 afterwards. So second proofs matter less than the second version assumed.
+
+| Good weeks, seed 101, 14 trials | Switches per robot | Old-model time |
+|---|---|---|
+| `9eedafde` | 27.5 | 1.57% |
+| Second version | 27.9 | 1.77% |
+| With the holdout | 27.7 | 2.00% |
+| Mild rises without a withdrawal, and the second row above | 25.6 | 2.21% |
+| Mild rises with a third on the old model and an accepted level; x2 as a continued rise | 24.0 | 1.92% |
+
+A few probes of many hours dominate the old-model time, so these samples cannot rank it. Mild rises have a quarter of it, and fleet probes of x2 from the windows a sixth.
+Both ran on long after their exact tests had lost their wealth, so they now clear then. That was not measured.
+
+### Rules that the one experiment does not match
+
+The aim was to delete 2,600 lines. Each rule was switched off, and its tests or scenarios were run. All stay.
+
+| Rule off | Lines | Effect |
+|---|---|---|
+| The three reversals | 1,100 | 21 of 26 tests fail. A canary's flood of x300 runs for 51 to 56 s instead of at most 30. Floods that build up or outlast a switch are not rolled back within the tests' 2 to 4 h |
+| `CanaryDetector`, with a lower threshold of the odds | 200 | A tenfold canary leaves after 9 to 18 events instead of under 7 |
+| `SiteRule` | 190 | `site-regression`, 24 trials: an excess of 73 instead of 61, as in `9eedafde`. Its rollback misses the test's 10 minutes. This is the nearest match |
+| The rate rule in a probe's first 45 s | 70 | `fleet-x10-late-reports`, 24 trials: the rollback takes 492 s instead of 69 |
+| The alarms of `CohortRule` | 150 | With probes off, one harmed canary is not rolled back in 6 minutes, nor a saturated one in 5 s |
+
+A reversal decides with one return, on a model of the noise. A coin with probability p gives at most 1/p per return, so an exact test needs at least two or three.
+The floods' ablation used today's parameters. Shorter, rarer flood periods would come closer, and were not tried.
+`FixedPeriodProbe` remains for silence, crashes, mild rises and level 6. Deleting these rules means accepting slower verdicts, which is a decision about the product.
+
+### Other scenarios
+
+Seed 105, four trials each, against `9eedafde`: 60 scenarios of `field-harm/`, `watch/`, `dense/` and `regressions/`. None had more escapes or a false rollback.
+Most with incidents had 0.2 to 0.8 times the excess. These were worse; each cell has `9eedafde` first:
+
+| Scenario | Median excess | Median rollback |
+|---|---|---|
+| `slow-leak` | 384, 1,277 | 6.5, 10 h |
+| `site-flood` | 100, 189 | 71, 73 min |
+| `watch/fleet-x10` | 50, 91 | 17, 289 s |
+| `idle-nights` | 91, 145 | 30, 33 h |
+| `frequent-failures` | 8,172, 4,424 | 8, 75 min |
+| `late-cohort` | 62, 28 | 1.3, 4.3 h |
+| `watch/site-x10` | 104, 54 | 14, 42 min |
+
+`field-good/` had no false rollback in 184 trials. The recorded traces were not run.
+
+### Restored tests
+
+| Test | State |
+|---|---|
+| `ExperimentSchedulerTest` | A clear within 10 minutes, 50 cohorts in the holdout, the page before the rollback and the note after a failover are asserted |
+| `WatchEscapesTest` | The doubled rate, the mild rise and the site's page have their former assertions. Each needed a fix of the product |
+| `PreemptedProbeTest` | The first probe must be the fleet's. It still starts 10 minutes later, because younger cohorts are not spared |
+| Set-ups that await a return | 10 minutes instead of an hour. A random return cannot meet the former 40 s |
+| `RestartedHoldsTest` | Stays at x3. At x5, no anomaly is deferred |
+| `WatchEvidenceTest`, `FrozenProbeTest`, `StaleProbeTest` | Already had their former limits |
+
 ## Open
 
-- Mild harm with a helpful restart (`helpful-restart`) had 1.2 times the excess and a three times later cut, in four trials of the first version.
-- Silence, crashes and mild rises keep the fixed periods, which level 6 needs too, and the reversals remain.
+- **A frequent metric can clear a harmed fleet.** Wald's lower bound ends a busy cohort's period within a second or two, before its last robot has left the washout, and the lost wealth clears the probe.
+  A fix was tested, but not merged: in `PeriodPlanner`, keep the lower bound from ending a period before `MIN_TIMEOUT_SECONDS`, and in `SequentialProbe.isRefuted`, require a log ratio below -1.5 beside the low e-value.
+  It took the median excess of `frequent-failures` from 4,424 to 473, but not the mean of about 18,000 or the rollback time. It may change the deterministic seeds, which must be run with it.
+- Mild harm with a helpful restart (`helpful-restart`) had 0.9 and 1.7 times the excess, in two samples of four.
 - Until feature level 7 is committed, no probe waits for harm that outlasts a switch.
 - Only the odds of open probes and deferred anomalies are saved, so a restart of all controllers resets the others.
-- Fleets of 42,000 robots, and false rollbacks over 7 days, have not been measured.
+- Returning a cleared proof's remaining wealth to the budget would shorten later proofs. It is exact only once the open periods have finished.
