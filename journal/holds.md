@@ -17,10 +17,7 @@ The rules are in [docs/holds.md](../docs/holds.md).
 
 ## False holds
 
-The target is at most 0.1% of the robots in a week. It is **missed** unless a critical metric is rare and its events are isolated.
-
-`GuardWindow` with the default of 2 in 600 s read one week of the simulator's fleet model: 5,000 robots, a good model, one seed.
-The table has the held robots, of which the target allows 5.
+The target is at most 0.1% of the robots in a week. The first default, 2 incidents in 600 s, held these of 5,000 robots of a good model, where 5 are allowed:
 
 | Events per robot-hour | 0.00001 | 0.0001 | 0.001 | 0.005 |
 |---|---|---|---|---|
@@ -29,20 +26,55 @@ The table has the held robots, of which the target allows 5.
 | The same, if only a gap of 30 s separated incidents | 0 | 0 | 0 | 10 |
 | And faulty robots and blocked aisles, which add 45,000 events of the metric | 2,675 | 2,699 | 2,743 | 2,843 |
 
-A guard counts a burst again after three further reports and 10 s, which holds a flood within 30 s but also catches long bursts.
-A rule on the burst's rate, such as 8 reports in 15 s, should separate them; it has not been tried. No guard of 2 in 600 s suits the
-last row. The model's good releases never crash, so the `crash` guard is not measured.
+One counter served two purposes: it counted a burst again after 10 s to catch floods, and so caught bursts too. The default now has a rule for each.
+
+**The flood rule** counts raw events. A script drew 600,000 obstructions of one robot, and 4,000 Poisson floods of one event a second:
+
+| Events, window | Obstructions that reach it | Floods not held after 29 s |
+|---|---|---|
+| 10 in 20 s | 0.8% | 0.05% |
+| 12 in 15 s | 0.01% | 1.5% |
+| **14 in 20 s** | 0.02% | 1.3% |
+| 15 in 30 s | 0.2% | 0.15% |
+
+My first estimate, 3 in 10 million for 10 in 20 s, was for one burst. Two that overlap in an obstruction dominate. So the count grows with the metric's rate.
+
+**The incident rule** takes its count from the history:
+
+| Option | Result |
+|---|---|
+| A geometric tail with the measured share of repeats | Rejected on paper. Rare obstructions among isolated events give a small mean share and a long tail: about 0.7% of the robots |
+| A threshold that each robot learns | Rejected. A robot has a critical event once in years |
+| Count the days without events as evidence of rarity | Rejected. The history cannot tell them from the days before the metric was reported, which is the usual state of a first rollout |
+| **Upper bounds of the rate and of the share of repeats, with a Poisson size for an obstruction, and 0.3% of the robots at x60** | Built. [The results](../docs/holds.md#default-guards) |
+
+The price is that the count is 2 only for a very rare metric with a long history, and 12 to 20 otherwise. The history has no raw counts and no counts per robot.
+The distribution of each robot's largest count in a window would replace the assumed obstruction, and could lower the count for isolated events. The constants come from the simulator's nuisance,
+which the test also uses, so real obstructions that are longer will hold more. The simulator's good models never crash, so the `crash` guard is not measured.
+
+## The release of a probed hold
+
+| Option | Result |
+|---|---|
+| The gate infers the release from a hold that vanishes | Rejected. A probe releases holds itself for each return, and then the operator has nothing left to release |
+| The controller deletes the probe's record | Rejected. Only the gate's steps change arms and records |
+| **The state lists the dismissed cohorts until their next hold, and the gate reads that** | Built. It survives a failover |
+
+Two mistakes showed in tests. A release in the tick after the probe's start found no entry of the hold, so the start now writes it. And the probe had raised the detector's
+odds without any event, which started the next probe at once.
 
 ## Defects that the checks found
 
 | Check | Defect |
 |---|---|
 | Seeds with holds, 8 of the first 12 | The controller dropped a hold of a probe's old model as unassigned, so nobody could release it |
+| Seed 30066 | A probe demoted a robot into the old model that it held. The checker had excused every robot that holds that model |
+| `test_site_node.py` on busy cores | `site status` loaded its JSON mapper after connecting, and the node closed the silent connection |
 | `holds.py`, seed 4902 | In cohorts of 3 robots, the guards ended a return's flood before the gate recognized it. The probe then waited for work on the candidate, and had no verdict when it was stopped after 33 minutes |
 
 ## Real processes
 
-`tools/promise_check/holds.py` runs 3 servers and 18 agents, 12 of them behind a cut uplink, on a heavily loaded machine.
+`tools/promise_check/holds.py` runs 3 servers and 18 agents, 12 of them behind a cut uplink. These runs had the first default guard, and a heavily loaded machine.
 
 | Seed | Onset to the last hold | Reconnection to both pages | To the rollback | To the clear of the good model |
 |---|---|---|---|---|
@@ -50,7 +82,7 @@ last row. The model's good releases never crash, so the `crash` guard is not mea
 | 4903 | 16.8 s | 2.2 s | 493 s | stopped after 10 minutes |
 
 Seed 4903 probed the harmed site as one scope of 6 robots. `RobotHoldTest` reproduces the wait, but not the unrecognized flood of 3 robots, so that half of the fix is unconfirmed.
-No run has reached the end of the script.
+No run has reached the end of the script. Its floods have one event a second, so the present default misses 30 s for about one robot in 80.
 
 ## Model
 

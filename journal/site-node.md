@@ -27,25 +27,46 @@ history, in outages of four hours. Each cell has 90 to 285 outages, and rows dif
 | The posterior odds as they are, from log odds 0 (6 in a part of the site) | 15.6% | 38% | 22 | 65 s |
 | With a tolerated ratio of 1.3, from log odds -1.5 | 6.7% | 12% | 29 | 78 s |
 | Any finding, confirmed against 2.2 times the other metrics' level in the same minutes | 8.8% | 4.0% | 25 | 59 s |
-| **The same, with at most 200 effective events, and at least 12 in a part of the site** | 2.9 to 4.8% | 3.7 to 5.6% | 22 | 52 s |
+| The same, with at most 200 effective events, and at least 12 in a part of the site | 2.9 to 4.8% | 3.7 to 5.6% | 22 | 52 s |
 
 - Raising the baselines did nothing: the site's level follows the other metrics, and cancelled the margin.
 - Higher odds left a floor of about 6%. A frequent metric shows a change of shift before the level, with its memory of 30 minutes, has followed.
 - The next floor came from windows of hours, in which a baseline's error of 20% is significant, and from obstructions in rare metrics.
 - A fixed lower bound of 0.7 for the level held 6 of 10 outages in which only takeovers doubled and another metric was below its baseline. The level now falls only if all frequent metrics show it.
 
-## Results
+## The oracle
 
-The table above predates the gate's final thresholds. These runs of `koru gate evaluate scenarios/gate/outage/FILE --set fleet.robots=2000` have them, and new seeds.
+The first reference was simulated apart from the trials. `SiteOracle` now reads the same events, with the true rates of each second. The harm ends with the hold, so an oracle that has
+not alarmed by then counts with the hold's excess. That understates it, and needs no second run. [The results](../docs/site-node.md#results) have both variants: only the one that tolerates a doubling could meet the limit on needless holds.
 
-| Scenario | Trials, seed | Result |
-|---|---|---|
-| `good-life.yaml`, 3 days | 18, 9101 | 3 holds in 201 outages (1.5%). No rollback, but the holds started no probe in this run |
-| `drawn-harm.yaml` | 40, 9201 | 36 sites were held, and one model escaped. Median excess: 32 incidents until the hold, and 73 with the probe after the reconnection |
-| `site-x10.yaml` | 4, 9301 | Held after 56, 70, 84 and 164 s, at sites of 124 to 163 robots |
+## Second tuning
 
-A CUSUM that knows the site, metric and factor, and alarms in 5% of the outages, has a median excess of 15 to 18 if it must tolerate a doubling, and 7 to 8 if not.
-That was simulated on Poisson events with 100 to 500 expected in an outage. So the hold costs two to five times as much as that detector, and the probe more than doubles it.
+The event streams of 997 good outages at 1,400 robots, and of 156 harmed ones, were recorded once and replayed through each variant. The recorder was not kept.
 
-With 24 real agents behind a stopped proxy (`tools/robot_check/test_site_node.py`), a command moved all within 0.2 s. A flood took 6 to 18 s in four runs, including a restart of
-the node. The page came 3 s after the reconnection, and the probe 5 s later. One run lasted until the rollback, after 492 s: a flood's first return follows 330 to 500 s of quiet.
+| One change each | Needless holds | Median excess | Upper quartile | No hold |
+|---|---|---|---|---|
+| None | 50 | 29 | 67 | 8 |
+| Strength 5 instead of 7 | 58 | 23 | 47 | 7 |
+| Tolerated ratio 1.8 instead of 2.2 | 69 | 21 | 41 | 4 |
+| A prior of 10 events for the level, instead of 3 | 54 | 25 | 55 | 8 |
+| A quiet shift from the sum of the other metrics | 51 | 25 | 63 | 8 |
+| 60 effective events instead of 200 | 39 | 29 | 68 | 12 |
+| Strength 20 instead of 13 in a part of the site | 42 | 31 | 74 | 10 |
+| More repeats before robots count as faulty | 50 | 29 | 67 | 8 |
+| Baselines lowered to the counters' totals | 51 | 26 | 63 | 10 |
+| The last, with strength 6, 100 events, a prior of 10, and x1.5 in a part | 35 | 23 | 49 | 12 |
+
+- **The last row was built without the lowered baselines.** The counters can be far older than a metric, and the baseline would then be far too low.
+- Parts of the site caused 30 of the 50 needless holds, and 19 of the 148 right ones. The simulator's lasting changes give a cohort x5, and the outage doubles that.
+- With the other metrics thinned by half, so that only takeovers double, the last row holds 12% of the outages, and the former constants 20%.
+- On new seeds the gain is within the noise: three runs had medians of 32, 44 and 29 before it, and one had 30 after it.
+
+## A false rollback
+
+In one of 30 trials, a flood in one small cohort of a good model held a site of 205 robots, and marked each as flooded. The probe assumed 20 events a second,
+took 26 events of four robots in its return for the same flood, and rolled back when they ended. The mark now needs half of the site's robots.
+
+## What remains
+
+The probe after the reconnection costs more excess incidents than the outage. Its exact test starts from nothing, because the node's evidence has no randomization. A share of the error
+budget for the probes of holds, which are rare, would shorten it. A site without any events needs over 20 minutes to clear a good model, because its assumed baseline keeps falling.
