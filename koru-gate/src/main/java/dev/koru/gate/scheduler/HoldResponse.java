@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -134,8 +135,13 @@ public final class HoldResponse {
         }
         boolean endsProbe = IntStream.of(heldCohorts).allMatch(context.robotHolds::isDismissed)
                 && probe.streamCohorts().allMatch(cohort -> context.robotHolds.countRobots(cohort) == 0);
-        scheduler.dismissCohorts(probe, cohort -> endsProbe || context.robotHolds.isDismissed(cohort), decision);
-        IntStream.of(heldCohorts).filter(context.robotHolds::isDismissed).forEach(entries::removeEntry);
+        // A freeze window keeps its cohorts in the probe, so that the notice of their return is saved with the return.
+        IntPredicate leaves =
+                cohort -> (endsProbe || context.robotHolds.isDismissed(cohort)) && !decision.isFrozen(cohort);
+        if (probe.streamCohorts().anyMatch(leaves)) {
+            scheduler.dismissCohorts(probe, leaves, decision);
+            IntStream.of(heldCohorts).filter(leaves).forEach(entries::removeEntry);
+        }
     }
 
     private void followProbes(Decision decision) {

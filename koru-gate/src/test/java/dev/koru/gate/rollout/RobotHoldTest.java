@@ -82,6 +82,22 @@ class RobotHoldTest {
     }
 
     @Test
+    void operatorsReleaseEndsTheProbeOnlyAfterAFreeze() {
+        startWatch(createSpec(), robot -> {});
+        holdRobots(RobotHoldTest::isAtFirstSite);
+        fleet.awaitNotice(Kind.KIND_PROBE_STARTED, Duration.ofSeconds(10));
+        fleet.gate.setConditions(new Conditions(0, true, false, false, Set.of(0)));
+
+        dismissCohorts(COHORTS_PER_SITE);
+        fleet.runFor(Duration.ofMinutes(1));
+        assertThat(fleet.listNotices(Kind.KIND_PROBE_UNDECIDED)).isEmpty();
+
+        fleet.gate.setConditions(new Conditions(0, true, false, false, Set.of()));
+        fleet.awaitNotice(Kind.KIND_PROBE_UNDECIDED, Duration.ofSeconds(3));
+        assertThat(fleet.listCandidateCohortIds()).hasSize(4 * COHORTS_PER_SITE);
+    }
+
+    @Test
     void probeContinuesWithTheCohortsThatNoOperatorHasReleased() {
         startWatch(createSpec(), robot -> {});
         holdRobots(RobotHoldTest::isAtFirstSite);
