@@ -104,6 +104,30 @@ it passed seeds 30001 to 30300 at `d03bada4`, and 50001 to 50150 at `d32cff44`.
 
 Keeping each robot's unstored counters beside its stored ones, instead of in a hash map, gained nothing measurable in `CounterFloodBenchmark`.
 
+## Three rollouts of each case
+
+[Evidence](../docs/evidence.md#measured-delays) has the method. `restart-all` ran `46757c1f`. The others ran `7067172a` with "Let the direct rules decide gross harm before a probe takes
+their data", so they lack the later changes to the probes' periods. The machine's load was 50 to 130 on 32 cores.
+
+| Scenario; seed | `onset_to_revert`, s | Evidence to the last robot's first revert, ms | Stored once, % | Aim |
+|---|---|---|---|---|
+| `ingest-killed`; 31016 | 3.4, 3.2, 5.5 | 513, 489, 864 | | 1 s: met |
+| `ingest-stalled`; 31017 | 3.4, 4.1, 3.5 | 509, 762, 320 | | 1 s: met |
+| `watch-ingest-killed`; 31018 | 4.4, 4.4, 4.9 | 2,189, 412, 416 | | 1 s: missed |
+| `watch-ingest-stalled`; 31013 | 4.5, 6.5, 3.8 | 665, 1,950, before the reference gate | | 1 s: missed |
+| `uplink`; 31015 | 5.3, 7.2, 372 | 1,562, 419, none | 88.3, 93.9, 93.7 | 10 s: missed. 85%: met |
+| `uplink-replay`; 31014 | 5.0, 3.4, 4.7 | 1,018, 553, 571 | 76.0, 77.2, 77.5 | 10 s: met. 85%: only of the time with a link |
+| `restart-all`; 31019 | 11.7, 12.1, 16.6 | 8,310, 9,462, 12,518 | | 15 s: missed |
+
+The 1,950 ms coincided with the start of another cluster on the same cores. The cause of the 2,189 ms was not examined. A restart is mostly the start of three JVMs:
+in an earlier run beside other work (seed 31002, 15.1 s), the first election ended 8 s after the restart. A run of `watch-ingest-killed` with 2,000 robots (seed 31011) had 939 ms and no return, and then ended at a needless probe.
+
+**Needless probes are frequent at these incident rates.** Three of these 21 rollouts, and that run's second, had one before the onset, within 30 s of the robots' switch.
+One had 5 events in 62 robot-seconds for a cohort of 114 robots, with the controls at twice their baseline. A guess, not tested: events reach the gate a second or two before the working time of a new model.
+
+**Such a probe can hide real harm.** In the third rollout of `uplink`, a probe of the site withdrew all 532 canaries 33 s before the onset, and cleared after 77 s with "0 periods".
+They all returned to the tenfold model. No rule of the stage or the site decided. Probes of single cohorts began after 25 s and had withdrawn them all after 70 s, and the rollback needed their proof.
+
 ## What remains
 
 | Gap | What it needs |

@@ -61,6 +61,19 @@ These were compared by reading, with their versions before the named change.
 | `GateCountRun`, `ArrivingRobotTest` | Stricter |
 | `IngestNodeTest` | As strict. `FailingDiskTest` has the case of one disk |
 
+Five of these have since been repaired:
+
+| Test | Now |
+|---|---|
+| `FaultSchedule` | Unavailable partitions waive nothing. No seed needed that exemption |
+| `AlarmDelegationTest`, `ReportSpoolTest` | The limits of `9eedafde`, by changes to the gate and to the [pacing](uplink-pacing.md#after-an-outage-the-second-attempt) |
+| `HookSwitchTest` | The four cases assert which reports of the saved spool are ambiguous |
+| `ModelTimelineTest` | Has both expected failures for agents of `9eedafde` again |
+
+Seeds with requirements had also discarded every violation of `ROBOT_STOPPED` and `SWITCH_WITHOUT_DECISION`. They now accept only a switch that a requirement forces.
+That check does not bound the length of a stop. One run with holds (seed 30118, before `6a72c838`) failed `ExactTimelines`: the partitions were down, the robot's disk failed, and
+its agent then crashed, so nothing had recorded the candidate's last 31 s. The checker has no exemption for that, so a shifted schedule can reach it again.
+
 The gate's tests at `80b432bc`, before any later repair:
 
 | Test | Verdict |

@@ -46,9 +46,9 @@ The round trip includes the downlink, so a download that fills that queue also h
 The replay's 110 s include the 12 s outage, so at most 89% can be used. Its first 20 s after the outage carry handshakes and repeated summaries, with heavy loss.
 In seed 3114 the gate had withdrawn the candidate for a probe 47 s before the onset, and proved the harm with short returns, so that time says nothing about the link.
 
-## After an outage
+## After an outage: the first attempt
 
-The changes of this section are **not in the product**: three seeds of the whole-cluster simulation failed with them, for a cause that is not known yet.
+This code was lost. Three seeds of the whole-cluster simulation had failed with it (16, 32 and 53), for a cause that was never found. The second attempt passes them.
 
 The link is up for 98 of the replay's 110 s, and TCP's acknowledgements and the pings take 6% of it. One handshake per robot takes another 2.3 s. So the limit is 82% of the 110 s, or 92% of the time that the link exists.
 
@@ -72,3 +72,53 @@ the robots then dialled 85 times a second until the limit ended, and 1 to 2% of 
 
 All three changes stored 76 and 75% of the 110 s, or 86 and 85% of the 98 s (seeds 9611 and 9612, on an overloaded host), with an `onset_to_revert` of **174** and 5.7 s. The first had the model withdrawn
 1.7 s after the evidence, and given back to 95 robots.
+
+## After an outage: the second attempt
+
+**Method.** Real agents and servers ran in virtual time behind the simulator's `SiteUplink`, with the times of `uplink-replay.yaml`, 400 to 1,000 robots and a queue in proportion.
+Temporary counters in `RobotLink` assigned every carried byte to a kind. A run took 20 s, and the old code stored 75 to 76% in it, as it does on real processes.
+All robots begin their storm in the same 100 ms there, so without an outage it shows 82 to 85% where real processes have 88 to 94%.
+Shares in this section are of the 98 s in which the link exists.
+
+| Share of the capacity, 400 robots, seed 5 | Before | After |
+|---|---|---|
+| Stored once | 75.1 | 84.8 |
+| **Idle** | **11.6** | **2.3** |
+| Handshakes; `Hello` messages | 5.7; 1.1 | 4.5; 1.1 |
+| TCP's acknowledgements | 3.1 | 3.3 |
+| Data that was resent, or not yet acknowledged at the end | 2.8 | 2.9 |
+| Pings without data; copies of counters | 0.1; 0.2 | 0.4; 0.2 |
+| Repeated summaries, which are part of the stored data | 2.5 | 2.4 |
+| Dials per robot; freshness p99, s | 2.45; 5.4 | 1.61; 1.5 |
+
+Idle time was the largest loss: the recovery's packet loss drove every rate to 16 bytes a second. The rest cannot fall much below 8%, because each robot needs
+one or two handshakes. Each row below adds to the previous one (400 robots, seed 1).
+
+| Change | Stored once | Freshness p99, s |
+|---|---|---|
+| None | 76.1 | 3.2 |
+| Blocks that meet no queue are replaced at once | 77.0 | 5.0 |
+| A ping first, then a random wait | 78.7 | 1.7 |
+| A least rate of 250 bytes a second for 20 s | 82.4 | 1.2 |
+| The simulator sends no handshake for a socket that was closed before it connected. This is no gain of the product | 83.1 | 1.3 |
+
+The first change matters more for a robot that returns alone, which no longer needs one second for each doubling. It gave `ReportSpoolTest` its limit of 3 s back.
+A least rate of 400 instead of 250 gained another 0.7 to 1.6. The product has 500, which is near this scenario's fair share; on a slower link the delay still reduces the budget.
+
+| Not kept | Result |
+|---|---|
+| Replacing blocks up to a delay of 100 or 150 ms | Within 0.8 either way. The further pings cost what the shorter idle time gains |
+| A longest wait of 1.5 or 6 s instead of 3, or none | The same share. Without a wait, the freshness p99 is 3.9 s instead of 1.2 |
+| Cancelling pending dials once a connection works | 1.5 less: handshakes that had been carried were repeated |
+| The second overlapping dial after 4 s, once the first pair has failed | 0.5 more, and 2 after an outage of 40 s. But robots then passed a lost region too slowly (`RegionalLinkTest`) |
+| Discarding a timed-out connection's unsent data (`SO_LINGER 0`) | 0.3 more, for a new method in every transport |
+
+[Evidence](../docs/evidence.md#measured-delays) has the results on real processes: 76.0, 77.2 and 77.5% of the 110 s, which is 85.3 to 87.0% of the 98 s.
+
+### What remains
+
+- **The recovery is not clearly faster.** In virtual time, 99% of the robots have had an acknowledgement within the last 4.5 s after 12 to 16 s, with the old code and the new.
+  The link is full meanwhile, with up to three handshakes and 12 summaries per robot. The live `recovery_ms` is 19 to 27 s. It counts a robot as stale after 3 s, although
+  one with a summary period of 2 s can wait 4 s for news: in the run with 27 s, 2 of 1,000 robots were stale after 15 s. Resumed TLS sessions and merged summaries would shorten it.
+- **At 40% of the load, a site does not recover from the outage**, with the old code or the new: 10 to 13% of the link is stored, 70% carries handshakes, and each robot dials 21 to 25 times in 98 s.
+  Connections time out in the loss, and each replacement costs 4 kB. Dials need a backoff that follows the uplink. The hard part is to tell that from a failed region, which must be left within 5 s.
