@@ -84,6 +84,8 @@ odds without any event, which started the next probe at once.
 Seed 4903 probed the harmed site as one scope of 6 robots. `RobotHoldTest` reproduces the wait, but not the unrecognized flood of 3 robots, so that half of the fix is unconfirmed.
 No run has reached the end of the script. Its floods have one event a second, so the present default misses 30 s for about one robot in 80.
 
+`tools/promise_check/site_credential.py` had no violation on either release. Its controls, with a node's key, opened the controller's port, served both agents and reverted all four robots.
+
 ## Model
 
 `specs/holds.pml` has orders, recalls, moves and restores. With three decisions it has 858,187 states and no violation, and each of its

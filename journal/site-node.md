@@ -59,7 +59,7 @@ The event streams of 997 good outages at 1,400 robots, and of 156 harmed ones, w
 - **The last row was built without the lowered baselines.** The counters can be far older than a metric, and the baseline would then be far too low.
 - Parts of the site caused 30 of the 50 needless holds, and 19 of the 148 right ones. The simulator's lasting changes give a cohort x5, and the outage doubles that.
 - With the other metrics thinned by half, so that only takeovers double, the last row holds 12% of the outages, and the former constants 20%.
-- On new seeds the gain is within the noise: three runs had medians of 32, 44 and 29 before it, and one had 30 after it.
+- On new seeds the gain is within the noise: two runs had medians of 32 and 44 before it, and two had 30 and 25 after it.
 
 ## A false rollback
 
@@ -69,4 +69,5 @@ took 26 events of four robots in its return for the same flood, and rolled back 
 ## What remains
 
 The probe after the reconnection costs more excess incidents than the outage. Its exact test starts from nothing, because the node's evidence has no randomization. A share of the error
-budget for the probes of holds, which are rare, would shorten it. A site without any events needs over 20 minutes to clear a good model, because its assumed baseline keeps falling.
+budget for the probes of holds, which are rare, would shorten it. A site of 24 robots without any events needed 23 minutes to clear a good model. In a second run, two returns had expected only 2.8 events after 31 minutes.
+The robots are on the model during the returns, so a clear that counted an open return would come sooner.
