@@ -5,7 +5,7 @@ their bytes, and applying at 500 Mbit/s on one core within the agent's 32 MiB he
 
 The base weights are the real all-MiniLM-L6-v2. Every update is synthetic: Gaussian noise of a share of each matrix's standard deviation.
 
-## The code
+## The first code
 
 Sizes as a share of the new file, from a numpy prototype on a fifth of the matrices, with blocks of 256 KiB and zstd level 1. "Sparse" changes 3% of the weights by 2%.
 
@@ -14,7 +14,7 @@ Sizes as a share of the new file, from a numpy prototype on a fifth of the matri
 | XOR by byte planes (an earlier study, whole files) | 22.2 | 42.3 | 58.6 | | 71.2 |
 | Subtraction by byte planes | 19.7 | 37.0 | 54.0 | 3.6 | 68.5 |
 | Low bits by the base's exponent, with a mean quotient from 2 | 18.3 | 33.1 | 48.7 | 3.9 | 66.5 |
-| **The same from 4** | 18.7 | 32.3 | 47.4 | 3.7 | 65.9 |
+| The same from 4 (chosen at first) | 18.7 | 32.3 | 47.4 | 3.7 | 65.9 |
 | The same from 8 | 19.1 | 33.3 | 47.5 | 3.6 | 65.9 |
 | From 2, with five zstd frames by the size of the differences | 16.2 | 32.9 | 48.2 | 3.9 | 66.5 |
 | The entropy given the exponent | 13.0 | 31.6 | 46.1 | 2.0 | |
@@ -22,6 +22,22 @@ Sizes as a share of the new file, from a numpy prototype on a fifth of the matri
 An update of one size is many units in the last place for a small weight, and few for a large one. Byte planes mix both. The chosen code is within 3% of the
 entropy from 2% on, so 0.6 of zstd's 78.3% is at the limit for a 10% update: it reaches 0.61, and the entropy is 0.59. We expected separate frames to gain more; they help only
 where most weights stay equal. Blocks of 16 KiB cost 0.4 to 0.8 points.
+
+## The grid
+
+The paragraph above is wrong about the limit: that entropy is of one representation. A weight that is smaller than its update changes its exponent and often its
+sign, so the difference of magnitudes is large and skewed. With Huffman codes on a fifth of the blocks:
+
+| Option | 0.2% | 2% | 10% |
+|---|---|---|---|
+| The first code | 15.4 | 32.0 | 47.2 |
+| Less each exponent's mean difference | 15.4 | 32.0 | 47.1 |
+| Also raw signs for the exponents at which they change | 15.4 | 31.8 | 46.7 |
+| **Distances on a grid of equal cells below one exponent** | 14.2 | 31.4 | 45.6 |
+| The grid in the product, on whole files | 17.8 | 32.3 | 45.8 |
+| **The same with zstd's smallest hash table and longest minimum match** | 16.4 | 31.6 | 45.8 |
+
+zstd's chance matches cost more than their literals. Subtracting a bias from the bit patterns keeps the grid exponent constant, so two static tables serve every block.
 
 ## The protocol
 
@@ -48,9 +64,42 @@ means, encoding from 180 to 205 MB/s.
 
 ## Where the time goes
 
-`benchmarks/model-deltas/run` applies the 2% update at 104 MB/s of the file, or 270 Mbit/s of the delta, in two runs on a loaded machine, before and after that change. The goal of
-500 Mbit/s needs 190 MB/s. Decoding alone runs at 300 MB/s of CPU time, and storing incompressible data, with its hash and fsyncs, at 300 MB/s of wall time. They share one thread, so
-together they allow 150 MB/s. The rest was not measured; reading the base and the JIT's warm-up are the candidates. Decoding on a second thread while the first waits for the disk was not tried.
+The first code applied the 2% update at 270 Mbit/s. Its profile had 33% in the decoding loop and 22% in collections and zeroing. CPU seconds for 861 MB, on a machine whose
+load changed them by 20% between runs, so the last column relates the loop to SHA-256 in the same profile:
 
-A later profile of 800 MB on a loaded machine, at 120 MB/s, has 33% of the CPU time in the decoding loop, 22% in collections and the zeroing of arrays, 16% in the kernel and 10% in the hash and checksum.
-Each block allocates five arrays in a young generation of 4 MiB, which caused 970 collections. A loop for bf16 alone gained about a tenth, in two pairs of runs. Reusing the arrays is the next step.
+| Version | CPU seconds | Loop against SHA-256 |
+|---|---|---|
+| The first code | 4.8 to 5.6 | |
+| The grid by arithmetic, in place, with reused arrays, and hashed without reading it back | 5.5 | 5.9 |
+| Tables, and a loop of its own for 16 bits | 3.9 to 4.6 | 3.5 |
+| Slices copied to a `short[]` | 3.4 to 4.3 | 3.2 |
+| **Two loops: look up, then add the low bits** | 3.7 to 4.4 | 2.0 |
+
+Constant arguments do not specialize a loop here, as we had assumed: its caller runs once per block, and never reaches the optimizing compiler.
+
+A real agent also pays for TLS, Netty and the kernel's network stack, and compiles for about a second. `benchmarks/model-deltas/apply-on-agent` measures that, and gave 214 to 368 Mbit per CPU second (279 on the final code) for
+861 MB at a load average of 60 to 110, with the server on the same cores. Its profile has 26% in the two loops, 26% in the kernel, 11% in SHA-256 and 12% in the JVM. 8 to 22% was the kernel's first touch of the virtual
+machine's pages. Vector instructions would be the next step, but Java 17 has them only as an incubator module. The server is the other limit: it encodes a connection's chunks one at a time.
+
+## Memory during a download
+
+10,000 files and 600 MB, one run each. The live heap is 13 to 17 MiB. Chunks that wait for an fsync are promoted, and fill the rest.
+
+| Option | Peak RSS, MiB |
+|---|---|
+| Chunks from 32 KiB wait in reused arrays | 132 |
+| The agent's own package, with fewer jars | 130 |
+| `MALLOC_ARENA_MAX=1` | 131 |
+| `MinHeapFreeRatio=15` and two arenas | 126 |
+| `MinHeapFreeRatio=20`, two arenas and `MALLOC_MMAP_THRESHOLD_=30000` | 122 |
+
+We took `MinHeapFreeRatio=10`, which gave 129 MiB at 6 GB, and then limited the window to 2 MiB on a local network, which gave 125 MiB. Hooks, and the control programs that they start, would inherit the
+variables of `malloc`. The largest remaining part is 34 MiB of class metadata, of which Jackson has 700 classes that only the start needs.
+
+## The restart
+
+The model's size does not matter: the time is that of loading classes. With 10,000 files, at a load average of 57, a control process had the model after 1.3 to 1.7 s, and 1.9 to 2.3 CPU seconds.
+`benchmarks/large-release` measured 2.3 to 2.6 s in two runs, at load averages of 80 to 180. It also times the kill of the old processes and the start of Python, and the servers share its cores;
+we did not find which part explains the difference, and have no run on an idle machine.
+
+A class data archive (`-XX:SharedArchiveFile`) made that 1.0 s and 1.55 CPU seconds, for 2 MiB more. It was not adopted, because Java 17 needs a step after each installation and update of the JDK to write it.
