@@ -35,7 +35,8 @@ final class TimelineMerger {
         List<Run> spooledRuns = listRuns(records, true);
         List<Run> allRuns = Stream.concat(runs.stream(), spooledRuns.stream()).toList();
         runs.replaceAll(run -> postponeInferredStart(run, allRuns));
-        runs.sort(Comparator.comparingLong(Run::getStartSeconds));
+        // Of the runs that start in one second, the one with later evidence has outlasted the others.
+        runs.sort(Comparator.comparingLong(Run::getStartSeconds).thenComparingLong(Run::lastSeconds));
         spooledRuns.forEach(spooled -> insertSpooledRun(runs, spooled));
         return IntStream.range(0, runs.size())
                 .filter(index -> index == 0

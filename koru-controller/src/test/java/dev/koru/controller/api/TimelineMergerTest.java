@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.protocol.wire.RobotStatusPage;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,11 +28,26 @@ class TimelineMergerTest {
         RobotStatusPage.Robot spooled = createRecord(-1, spooledRuns);
 
         assertThat(List.of(List.of(present, spooled), List.of(spooled, present)))
-                .map(records -> TimelineMerger.mergeChanges(records).stream()
-                        .map(change -> change.getModelId() + ":" + change.getEpochSeconds())
-                        .collect(joining(" ")))
+                .map(TimelineMergerTest::describeMergedChanges)
                 .as(description)
                 .containsOnly(expectedChanges);
+    }
+
+    /** The robot moved while it ran model 2, and left that model within the same second. */
+    @Test
+    void runWithLaterEvidenceFollowsThoseOfAnotherPartitionThatStartInItsSecond() {
+        RobotStatusPage.Robot former = createRecord(3, "1:90:92 2:92:92");
+        RobotStatusPage.Robot present = createRecord(4, "2:92:92 1:92:112 3:112:112");
+
+        assertThat(List.of(List.of(former, present), List.of(present, former)))
+                .map(TimelineMergerTest::describeMergedChanges)
+                .containsOnly("1:90 2:92 1:92 3:112");
+    }
+
+    private static String describeMergedChanges(List<RobotStatusPage.Robot> records) {
+        return TimelineMerger.mergeChanges(records).stream()
+                .map(change -> change.getModelId() + ":" + change.getEpochSeconds())
+                .collect(joining(" "));
     }
 
     private static RobotStatusPage.Robot createRecord(int cohortId, String runs) {
