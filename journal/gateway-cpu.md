@@ -21,8 +21,8 @@ A profile of three gateways with 5,000 robots each, a summary period of 2 s and 
 |---|---|---|
 | Answer every second frame | 13 gateways of one cluster with 7,700 robots each, seed 9915: 239 to 266 millicores in the connection threads of the six without it, and 199 to 213 in the seven with it. **18% less** | From 250,000 robots on |
 | A heartbeat behind an unacknowledged revert | [Below](#a-lost-order): 180 to 410 ms sooner | Yes |
-| Two connection threads or one, instead of four | Seed 9914: 246 to 253 millicores with four, 177 to 202 with two, and 99 to 135 with one. But robots left the slower gateways during the downloads. Per canary, single gateways had 50, 44 and 65 µs a second | No |
-| The agent skips the guards for a report without events, and builds no maps for one component | Guards and sources had 20% of the simulated robots' samples, and then 4% | Yes |
+| Two connection threads or one, instead of four | Seed 9914: 246 to 253 millicores with four, 177 to 202 with two, and 99 to 135 with one. But robots left the slower gateways during the downloads. Divided by its canaries, one gateway of each kind used 50, 44 and 65 µs a second | No |
+| The agent skips the guards for a report without events, and builds no maps for one component | Guards and sources had 20% of the simulated robots' samples at 15,000 robots, and then 4% at 100,000 | Yes |
 | Digests are checked without a regular expression | It had 6% of what a rollback adds to the robots' samples. Not measured afterwards | Yes |
 | A simulated robot's thread polls its sockets after every 1,000 reports | The last revert came after 1,818 ms, against 1,983 to 2,681 in three other runs. But the freshness p99 then stayed at 350 to 520 ms. That run also had the fewer threads | No |
 | The partition prefetches the counts of every component | Three components cost 1.80 times the partition threads' time of one before, and 1.77 after | No |
@@ -32,8 +32,8 @@ requested every answer for 20 s after any queueing delay above 180 ms. An overlo
 The price is that a robot without events notices a frozen gateway 1 s later on average, and holds each report 1 s longer. One more summary can also be stored but unacknowledged when
 a robot loses contact, and `ActivationTimelines` takes each for one second instead of two.
 
-The delay first applied from 100,000 robots on. Five such runs had no violation, but the storm's rate counts the reports that are acknowledged within its 60 s, and fell from 959,000
-to 949,000 and 952,000. The saving there is half a core, so the threshold rose. The simulator counts a robot as stale 2 s later when the delay applies.
+The delay first applied from 100,000 robots on. Six such runs had no violation, but the storm's rate counts the reports that are acknowledged within its 60 s, and fell from 959,000
+to 949,000 and 952,000 in two of them. The saving there is half a core, so the threshold rose. The simulator counts a robot as stale 2 s later when the delay applies.
 
 **A summary period of 4 s** would halve every cost per frame. It was not built: `PartitionCounter` treats a summary of over 2 s as a backlog, and a canary's working time would trail its events by another second.
 
@@ -65,7 +65,23 @@ A second loss on the same connection still costs a timeout.
 So the storm itself is within the aim of 1.2, and the downloads are not. Each download has its own TLS handshake, of about 1.1 ms in the gateway. The partition adds each summary to one set of counts per component,
 and most of that time is cache misses in `PartitionCounter.addWork`.
 
-## The rollback at 100,000 robots on one machine
+## 100,000 robots on one machine
+
+`benchmarks/large-fleet` with seeds 9921 to 9923, alternately on 32 AMD EPYC virtual cores. The first two runs are of `b3741cee`, and the third of `46757c1f`, on another such machine. No history had a violation.
+
+| | `7ed38c35` | Now | `9eedafde`, one run | Required |
+|---|---|---|---|---|
+| Reports/s | 960,100; 959,500; 960,600 | 959,300; 954,800; 959,400 | 638,200 | 950,000: met |
+| Freshness p99, ms | 659; 167; 265 | 723; 483; 679 | 2,799 | 250: **missed** |
+| Partition threads over the whole run, µs per report | 1.12; 0.90; 1.03 | 1.43; 1.29; 1.35 | 3.26 | No more than `7ed38c35`: **missed** |
+| The same in the storm before the harm, cores | 0.46; 0.39; 0.45 | 0.43; 0.41; 0.44 | 1.68 | |
+| Simulated robots in that time, cores | 6.8; 5.9; 6.6 | 9.1; 9.0; 8.8 | 6.7 | |
+| `evidence_to_revert`, ms | 1,080; 690; 1,359 | 1,450; 2,075; 2,161 | 1,666 | |
+
+So the partition's steady cost is that of `7ed38c35`, and its excess is outside that time. The simulated robots still cost 40% more than those of `7ed38c35`, and the last revert is later.
+With applying slowed twofold (`2768c819`, seed 9916, one run), the fleet connected, acknowledged 963,000 reports/s with a freshness p99 of 3,983 ms, and had no violation.
+
+### The rollback
 
 The storm leaves about 17 of 32 virtual cores, and the rollback saturates them for 4 s. The guess was that late answers made robots swap or dial their gateways. A profile of those 4 s (seed 9913)
 has no `Hello` among its larger entries, and the rate of dials does not rise. It adds these CPU seconds to the storm:
