@@ -91,14 +91,46 @@ Seeds 5000 to 5039. Times are medians in ms from the onset. A trial ends after 1
 | 2,000; 15; 1; x10 | 16; 5 | 5,677; 6,998 | 16,036; 12,676 |
 | 1,000; 1; 30; x10 in the 50% stage, with delays of up to 1 s and no replay | 13; 0 | 1,581; 2,786 | 4,426; 3,214 |
 
-**The price** is a later first withdrawal, and that a known limit now applies to fleets with few sites too. At 1,000 robots and 6 events per robot-hour, an unrelated
-tenfold surge of 20 s rolled back 16 of 40 good models, and none before. A sixfold one of 3 minutes rolled back 0 of 100, against 1.
-Raising a site's limit only from about x20 might keep both; that was not tried.
+**The price** was a later first withdrawal, and [false rollbacks](#short-surges-rolled-back-good-models), whose fix gave up the gain at 2,000 robots.
 
 In 60 floods of x225 and x900 on 864 robots (a cohort, a site or the fleet; in stages and in the watch), every robot left the model within 18 s. Returns added at most 8 s for any robot.
 
 The set-up of `GrossHarmConfirmationTest` and `InterruptedConfirmationTest` once expected a probe's first return within 40 s. A proof now begins only after the rise has
 ended on the old model, which took 91 s there. They allow 2 minutes.
+
+## Short surges rolled back good models
+
+After `5d54b803`, an unrelated tenfold surge of 20 s rolled back 16 of 40 good models in `gate evaluate` (1,000 robots, 6 events per robot-hour), and none before.
+Any gross harm alarm became a rollback if the rise ended within a minute, and that commit raised more alarms. The higher site limit was only one cause: the longer wait
+of the posterior detector did the same in large fleets.
+
+| Option, on tuning seeds 1 to 20 | Result |
+|---|---|
+| Raise a site's limit only if a lower bound of the rise exceeds x20 | Rejected. x30 had returns in 5 of 20 trials. A surge of x20 rolled back 17 against 10 before, and one of x10 at 10,000 robots 4 of 4 against 0 |
+| **Allow both exceptions only in the first 4 s, and let the old model refute such an alarm** | Used. Harm ends with the switch, and a surge that is found this early continues for seconds |
+
+An alarm is refuted from 2 s after the switch, at a log likelihood ratio of 4.5. The probe then decides, as it did before `5d54b803`. Other alarms, and overwhelming ones, are confirmed as before.
+
+`DelayedStorm` with delays of up to 100 ms, and seeds from 5000. "Before" is the parent of `5d54b803`.
+
+| Surges on both models, 20 seeds for each size and duration | Trials | False rollbacks before; now |
+|---|---|---|
+| 1,000 robots; 7 sites; 1 event per robot-hour; x6, x10, x15, x20; 10, 20, 60, 180 s | 320 | 21; 19 |
+| The same at 6 events | 320 | 20; 0 |
+| The same at 30 events | 320 | 0; 0 |
+| 2,000 robots; 15 sites; 1 event; x6, x10, x20; 10, 20, 60 s | 180 | 51; 51 |
+| The same at 10,000 robots and 75 sites | 180 | 19; 16 |
+
+None of the 66 combinations has more than before. All that remain are surges of 10 or 20 s from x10, which is the [known limit](bugs/surge-after-the-promotion.md). The case in `gate evaluate` has 0 of 40 again.
+
+| Harm, 40 seeds: robots; sites; events per robot-hour; ratio | Trials with returns before; at `5d54b803`; now | Median rollback now, ms |
+|---|---|---|
+| 1,000; 7; 30; x30 | 39; 0; 0 | 1,056 |
+| 1,000; 7; 6; x30 | 2; 0; 0 | 1,874 |
+| 2,000; 15; 1; x10 | 16; 5; 16 | 15,886 |
+
+**The price:** the last row, where the alarm takes as long as a short surge lasts. Early harm that outlasts the switch by seconds now needs the probe's proof, whose time was not measured.
+A new leader repeats the test of refutation on the counts so far, so it can miss one once the surge has ended.
 
 ## Code size
 

@@ -11,18 +11,24 @@ import dev.koru.gate.state.RolloutContext;
 import dev.koru.gate.state.WorkLog;
 import dev.koru.gate.step.Decision;
 import dev.koru.protocol.wire.Evidence;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Separates gross harm from an unrelated surge when there are no controls. A probe of the fleet takes the robots off the candidate as
  * soon as a rollback would. The rollback follows unless the surge continues on the old model for a minute. An overwhelming one is
  * read from raw events, for 20 s. If it continues, the {@link SurgeReversal} decides.
+ *
+ * <p>An alarm that is not overwhelming and may depend on early evidence is refuted as soon as the rise has continued on the old model.
+ * The end of a short surge then confirms nothing, and the probe decides.
  *
  * <p>Only the leader has this state. A successor still has the alarm, and continues from the start of the saved probe.
  */
@@ -32,6 +38,9 @@ public final class GrossHarmConfirmation {
     private static final long CHECK_INTERVAL_MILLIS = 250;
     private static final long MIN_CHECK_INTERVAL_MILLIS = 50;
     private static final long MAX_BLOCKED_MILLIS = 1000;
+
+    /** Leaves time for the old model's working time to arrive, without which its rate would be overstated. */
+    private static final long MIN_REFUTATION_MILLIS = 2000;
 
     // The two hypotheses about the old model's rate, as shares of the rate that raised the alarm.
     private static final double CONTINUED_SHARE = 0.5;
@@ -54,6 +63,9 @@ public final class GrossHarmConfirmation {
 
     /** The first alarm of each metric, with its evidence from before the switch. */
     private final Map<Finding, Evidence> findings = new LinkedHashMap<>();
+
+    /** The members of {@link #findings} that can no longer be confirmed. */
+    private final Set<Finding> refutedFindings = new HashSet<>();
 
     private long startMillis;
     private long nextCheckMillis;
@@ -115,7 +127,7 @@ public final class GrossHarmConfirmation {
     public void runDueChecks(Decision decision) {
         long nowMillis = context.getTimeMillis();
         if (hasExpired()) {
-            findings.clear();
+            clearFindings();
         }
         if (!findings.isEmpty() && findFleetProbe().isEmpty()) {
             repeatProbe(decision);
@@ -128,14 +140,33 @@ public final class GrossHarmConfirmation {
                 + Math.min(CHECK_INTERVAL_MILLIS, MIN_CHECK_INTERVAL_MILLIS + context.layout.getScanPauseMillis());
         boolean timedOut = hasTimedOut();
         // The alarms stay until the rollback is saved, which ends this gate.
-        List<Finding> confirmed = findings.keySet().stream()
-                .filter(finding -> computeContinuedEvidence(finding, listReadableCohorts(finding, decision))
-                        <= (timedOut ? 0 : -MIN_EVIDENCE))
-                .toList();
+        List<Finding> confirmed = new ArrayList<>();
+        boolean refutable = nowMillis - startMillis >= MIN_REFUTATION_MILLIS
+                && context.findings.hasEarlyEvidence(startMillis)
+                && findSurge().isEmpty();
+        for (Finding finding : listUnrefutedFindings()) {
+            double continuedEvidence = computeContinuedEvidence(finding, listReadableCohorts(finding, decision));
+            if (continuedEvidence <= (timedOut ? 0 : -MIN_EVIDENCE)) {
+                confirmed.add(finding);
+            } else if (refutable && continuedEvidence >= MIN_EVIDENCE) {
+                refutedFindings.add(finding);
+            }
+        }
         confirmed.forEach(finding -> decision.rollBack(finding.scope(), Objects.requireNonNull(findings.get(finding))));
         if (timedOut && !decision.isFinal()) {
-            findings.clear();
+            clearFindings();
         }
+    }
+
+    private List<Finding> listUnrefutedFindings() {
+        return findings.keySet().stream()
+                .filter(finding -> !refutedFindings.contains(finding))
+                .toList();
+    }
+
+    private void clearFindings() {
+        findings.clear();
+        refutedFindings.clear();
     }
 
     /** The step that started the probe was refused, so the robots still run the candidate. A second refusal rolls back. */
@@ -145,7 +176,7 @@ public final class GrossHarmConfirmation {
         } else {
             probeRepeated = true;
             findings.keySet().forEach(context.findings::addFinding);
-            findings.clear();
+            clearFindings();
         }
     }
 
@@ -164,7 +195,7 @@ public final class GrossHarmConfirmation {
         if (hasExpired() || context.getTimeMillis() - nextCheckMillis < MAX_BLOCKED_MILLIS) {
             return List.of();
         }
-        return findings.keySet().stream()
+        return listUnrefutedFindings().stream()
                 .filter(finding -> !probeSaved || (!hasTimedOut() && showsHarm(finding)))
                 .toList();
     }
@@ -215,7 +246,7 @@ public final class GrossHarmConfirmation {
                         && open.state.getNextDrawMillis() == computeFirstDrawMillis(open.state.getStartMillis()))
                 .findAny();
         probe.ifPresent(open -> {
-            findings.clear();
+            clearFindings();
             startMillis = open.state.getStartMillis();
             nextCheckMillis = context.getTimeMillis();
         });
@@ -234,7 +265,7 @@ public final class GrossHarmConfirmation {
             return false;
         }
         scheduler.startProbes(List.of(Finding.ofGrossHarm(fleet, finding.metric(), ratio)), decision);
-        findings.clear();
+        clearFindings();
         probeSaved = false;
         startMillis = context.getTimeMillis();
         nextCheckMillis = startMillis;

@@ -2,6 +2,7 @@ package dev.koru.gate.offline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.protocol.wire.Evidence;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,20 @@ class DelayedEventsTest {
 
             assertThat(alarm.delayMillis()).isBetween(0L, timeoutMillis);
             assertThat(alarm.returnCount()).isZero();
+        }
+    }
+
+    /** Each surge raises a gross harm alarm in its first seconds, and then continues on the old model. */
+    @ParameterizedTest
+    @CsvSource({"60, 7, 6, 10, 20000", "60, 7, 30, 20, 10000", "600, 75, 2, 10, 20000"})
+    void keepsAPromotedModelAfterAShortSurge(
+            int cohortCount, int siteCount, double hourlyRate, double ratio, long surgeMillis) {
+        DelayedStorm storm = new DelayedStorm(cohortCount, siteCount, hourlyRate, 3, ratio);
+        for (long seed = 1; seed <= 3; seed++) {
+            DelayedStorm.Alarm alarm = storm.findAlarm(seed, MAX_DELAY_MILLIS, surgeMillis);
+
+            assertThat(alarm.withdrawalMillis()).isBetween(0L, surgeMillis);
+            assertThat(alarm.rule()).isEqualTo(Evidence.Rule.RULE_NONE);
         }
     }
 }

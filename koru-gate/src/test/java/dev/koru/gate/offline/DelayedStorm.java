@@ -36,6 +36,11 @@ record DelayedStorm(int cohortCount, int siteCount, double hourlyRate, int stage
     }
 
     Alarm findAlarm(long seed, int maxDelayMillis) {
+        return findAlarm(seed, maxDelayMillis, 0);
+    }
+
+    /** If {@code surgeMillis} is positive, the candidate is good: the rise is on both models, and ends after that time. */
+    Alarm findAlarm(long seed, int maxDelayMillis, long surgeMillis) {
         StormFleet fleet = new StormFleet(cohortCount, siteCount, hourlyRate, seed);
         OfflineGate gate = new OfflineGate(fleet.cohorts, fleet.cohortIdByRobot, List.of(), StormFleet.START_MILLIS);
         gate.importHistory(fleet.createHistory());
@@ -50,12 +55,15 @@ record DelayedStorm(int cohortCount, int siteCount, double hourlyRate, int stage
 
         RandomGenerator random = new SplittableRandom(~seed);
         long onsetMillis = startMillis + random.nextLong(17_000, 23_000);
-        long endMillis = onsetMillis + TIMEOUT_MILLIS;
+        long endMillis = onsetMillis + surgeMillis + TIMEOUT_MILLIS;
+        boolean isSurge = surgeMillis > 0;
+        long riseEndMillis = isSurge ? onsetMillis + surgeMillis : endMillis;
         List<Takeover> takeovers = new ArrayList<>();
         for (int robotId = 0; robotId < modelIds.length; robotId++) {
             double rate = fleet.rates[fleet.cohortIdByRobot[robotId]];
             addTakeovers(takeovers, new Takeover(startMillis, robotId, true), rate, endMillis, random);
-            addTakeovers(takeovers, new Takeover(onsetMillis, robotId, false), (ratio - 1) * rate, endMillis, random);
+            addTakeovers(
+                    takeovers, new Takeover(onsetMillis, robotId, isSurge), (ratio - 1) * rate, riseEndMillis, random);
         }
         takeovers.replaceAll(takeover -> new Takeover(
                 takeover.timeMillis() + random.nextInt(maxDelayMillis + 1), takeover.robotId(), takeover.usual()));

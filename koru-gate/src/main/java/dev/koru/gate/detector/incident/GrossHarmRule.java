@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -29,8 +30,10 @@ public final class GrossHarmRule extends Detector {
     private static final int MIN_SITE_EVENT_LIMIT = 5;
     private static final int MIN_SITE_COUNT = 4;
 
-    /** A site may have this many times the events of the fourth worst. */
+    /** In the first {@link #MAX_EARLY_RUN_SECONDS} of a run, a site may have this many times the events of the fourth worst. */
     private static final double SITE_LIMIT_FACTOR = 1.5;
+
+    private static final double MAX_EARLY_RUN_SECONDS = 4;
 
     private static final int MANY_SITE_COUNT = 20;
     private static final double LEVEL_DEVIATIONS = 1.5;
@@ -81,7 +84,16 @@ public final class GrossHarmRule extends Detector {
         }
 
         boolean isClose() {
+            return cusum.getScore() >= CLOSE_SCORE;
+        }
+
+        boolean isRawScoreClose() {
             return cusum.getRawScore() >= CLOSE_SCORE;
+        }
+
+        /** Three sites cannot raise their limit. */
+        double computeEarlySiteEventLimit() {
+            return cusum.getDurationSeconds() < MAX_EARLY_RUN_SECONDS ? SITE_LIMIT_FACTOR * leadingCounts[0] : 0;
         }
 
         void setLevel(double count, double expectedCount) {
@@ -164,7 +176,11 @@ public final class GrossHarmRule extends Detector {
             detector.runRate = Math.max(detector.runRate, detector.rate);
             int siteCount =
                     detector.siteCounts[siteIndex] == detector.runNumber ? detector.siteCounts[siteIndex + 1] : 0;
-            if (siteCount < computeSiteEventLimit(detector)) {
+            boolean exceedsLimit = siteCount >= computeSiteEventLimit(detector);
+            if (!exceedsLimit || siteCount < detector.computeEarlySiteEventLimit()) {
+                if (exceedsLimit) {
+                    context.findings.recordEarlyEvidence();
+                }
                 detector.countSiteEvent(siteCount);
                 detector.siteCounts[siteIndex] = detector.runNumber;
                 detector.siteCounts[siteIndex + 1] = siteCount + 1;
@@ -176,12 +192,12 @@ public final class GrossHarmRule extends Detector {
         }
     }
 
-    /** At a high rate, five events from every site would not even cover the drain. Three sites cannot raise their limit. */
+    /** At a high rate, five events from every site would not even cover the drain. */
     private double computeSiteEventLimit(ScopeState detector) {
         double drainLimit = layout.getSiteCount() >= MANY_SITE_COUNT
                 ? 6 * detector.cusum.getDrainRate() / layout.getSiteCount()
                 : 0;
-        return Math.max(Math.max(MIN_SITE_EVENT_LIMIT, drainLimit), SITE_LIMIT_FACTOR * detector.leadingCounts[0]);
+        return Math.max(MIN_SITE_EVENT_LIMIT, drainLimit);
     }
 
     void addBacklog(int cohort, int metric, double expectedCount) {
@@ -203,9 +219,18 @@ public final class GrossHarmRule extends Detector {
     }
 
     boolean isClose(int scope, int metric) {
+        return matchesScopeOrFleet(scope, metric, ScopeState::isClose);
+    }
+
+    /** Unlike {@link #isClose}, does not subtract a second's drain, which exceeds a large fleet's score early in a rise. */
+    boolean isRawScoreClose(int scope, int metric) {
+        return matchesScopeOrFleet(scope, metric, ScopeState::isRawScoreClose);
+    }
+
+    private boolean matchesScopeOrFleet(int scope, int metric, Predicate<ScopeState> predicate) {
         return IntStream.of(scope, layout.getFleetScope())
                         .mapToObj(tested -> detectors[getIndex(tested, metric)])
-                        .anyMatch(ScopeState::isClose)
+                        .anyMatch(predicate)
                 && layout.getSiteCount() >= MIN_SITE_COUNT;
     }
 

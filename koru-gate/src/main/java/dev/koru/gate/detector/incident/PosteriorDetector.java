@@ -52,11 +52,15 @@ public final class PosteriorDetector extends Detector {
     private static final long MAX_STAGE_START_DELAY_MILLIS = 30_000;
 
     // An anomaly waits for the direct rules for up to this time and this many events. A pooled one does so only from
-    // MIN_STEEP_RATIO, or for three times the events if the gross harm rule is close.
+    // MIN_STEEP_RATIO, or briefly if the gross harm rule is close.
     private static final double MAX_DEFERRAL_SECONDS = 15;
     private static final double MAX_FLOOD_DEFERRED_COUNT = 18;
 
     private static final double MAX_POOLED_DEFERRED_COUNT = 50;
+
+    /** In a small fleet, the gross harm rule counts five events of each site, and has then decided or missed the rise. */
+    private static final double MAX_DEFERRED_COUNT_PER_SITE = 7;
+
     /** With this many expected events per second on a site's canaries, the site rule decides a tenfold rise within its deferral. */
     private static final double MIN_BUSY_SITE_RATE = 0.75;
 
@@ -360,10 +364,21 @@ public final class PosteriorDetector extends Detector {
                                     ? MAX_SITE_DEFERRAL_SECONDS
                                     : MAX_CLOSE_DEFERRAL_SECONDS);
         }
-        return seconds < MAX_DEFERRAL_SECONDS
-                && (grossHarm.isClose(scope, metric)
-                        ? seconds < MAX_CLOSE_DEFERRAL_SECONDS || count < 3 * MAX_POOLED_DEFERRED_COUNT
-                        : ratio >= MIN_STEEP_RATIO && count < MAX_POOLED_DEFERRED_COUNT);
+        boolean close = grossHarm.isClose(scope, metric);
+        double closeCount =
+                Math.min(3 * MAX_POOLED_DEFERRED_COUNT, MAX_DEFERRED_COUNT_PER_SITE * layout.getSiteCount());
+        if (seconds < MAX_DEFERRAL_SECONDS
+                && ratio >= MIN_STEEP_RATIO
+                && count < Math.max(MAX_POOLED_DEFERRED_COUNT, close ? closeCount : 0)) {
+            return true;
+        }
+        if (seconds >= MAX_CLOSE_DEFERRAL_SECONDS || !grossHarm.isRawScoreClose(scope, metric)) {
+            return false;
+        }
+        if (!close) {
+            context.findings.recordEarlyEvidence();
+        }
+        return true;
     }
 
     /**
