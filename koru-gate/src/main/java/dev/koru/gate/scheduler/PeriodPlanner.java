@@ -212,13 +212,16 @@ final class PeriodPlanner {
                 context.layout.getSpec().getSwitchLimit() - context.assignments.countRemainingSwitches(cohort);
         int extraEventCount = alternates ? 0 : usedSwitchCount / SWITCHES_PER_EVENT;
         double bound = computeBound(cohort) + LOG_RATIO_PER_EXTRA_EVENT * extraEventCount;
+        double betRatio = Math.pow(computeRatio(cohort), BET_EXPONENT);
+        // A period shorter than MIN_TIMEOUT_SECONDS could end before the last robot has left its washout.
+        double lowerBound = Math.max(LOWER_BOUND_SHARE * bound, (betRatio - 1) * rate * MIN_TIMEOUT_SECONDS);
         return StoppedPeriod.ofEventLimit(
                         probability,
                         rate,
-                        Math.pow(computeRatio(cohort), BET_EXPONENT),
+                        betRatio,
                         MAX_EVENT_LIMIT + extraEventCount,
                         computeTimeoutSeconds(cohort, 2 * estimateEventCount(cohort) + extraEventCount, rate))
-                .limitLogRatio(-LOWER_BOUND_SHARE * bound, bound);
+                .limitLogRatio(-lowerBound, bound);
     }
 
     private double computeTimeoutSeconds(int cohort, int eventCount, double rate) {

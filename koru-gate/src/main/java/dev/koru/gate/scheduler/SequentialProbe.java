@@ -631,7 +631,8 @@ final class SequentialProbe extends Probe implements IncidentProbe {
             // The odds test only large rises, and no wider scope would find a smaller one.
             return false;
         }
-        if (logRatio < 0 && getLogEValue() < REFUTING_LOG_E_VALUE) {
+        // Robots that switch late lose the exact test wealth too, but add nothing to the returns' expected events.
+        if (logRatio < REFUTING_LOG_E_VALUE / 2 && getLogEValue() < REFUTING_LOG_E_VALUE) {
             return true;
         }
         // Other probes and filters also lower the odds, so a clear needs quiet returns or a probe that explains the
