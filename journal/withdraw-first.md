@@ -195,9 +195,9 @@ Most with incidents had 0.2 to 0.8 times the excess. These were worse; each cell
 
 ## Open
 
-- **A frequent metric can clear a harmed fleet.** Wald's lower bound ends a busy cohort's period within a second or two, before its last robot has left the washout, and the lost wealth clears the probe.
-  A fix was tested, but not merged: in `PeriodPlanner`, keep the lower bound from ending a period before `MIN_TIMEOUT_SECONDS`, and in `SequentialProbe.isRefuted`, require a log ratio below -1.5 beside the low e-value.
-  It took the median excess of `frequent-failures` from 4,424 to 473, but not the mean of about 18,000 or the rollback time. It may change the deterministic seeds, which must be run with it.
+- **A frequent metric could clear a harmed fleet.** Wald's lower bound ended a busy cohort's period within a second or two, before its last robot had left the washout, and the lost wealth cleared the probe.
+  That bound now ends no period before `MIN_TIMEOUT_SECONDS`, and a refutation also needs a log ratio below -1.5.
+  It took the median excess of `frequent-failures` from 4,424 to 473, but not the mean of about 18,000 or the rollback time. The mean is unexplained.
 - Mild harm with a helpful restart (`helpful-restart`) had 0.9 and 1.7 times the excess, in two samples of four.
 - Until feature level 7 is committed, no probe waits for harm that outlasts a switch.
 - Only the odds of open probes and deferred anomalies are saved, so a restart of all controllers resets the others.
