@@ -1,0 +1,70 @@
+# Review of hooks, new commands and changed tests
+
+The reviewer is a model that wrote none of Koru's code. It ran `8604089c` with one node and real agents, and compared the tests only by reading.
+
+## Hooks
+
+Each `activate` started a switch program in the foreground, and through `tmux`, `nohup`, `start-stop-daemon`, `env -i setsid -f`, Python's `Popen` and `flock timeout`.
+The programs waited for a file, which was created after `rollback --wait` had exited with 0. Each case ran once unless stated.
+
+| Case | Result |
+|---|---|
+| The hook times out, exits with 1, or is superseded by the rollback | No program switched |
+| SIGKILL to the agent, or to its process group, and a restart | No program switched |
+| The watchdog's hook times out, or a new agent starts during it | No program switched |
+| The earlier reproducer with uutils' `timeout` | Passes |
+| SIGKILL to the agent and its Bash processes, and a restart (two runs) | **All seven programs activated the rolled-back model.** `agent status` showed `normal` and the known-good model |
+| SIGKILL to the hook's outermost `koru-hook` process, or to all four, while the agent runs | **All seven programs activated the rolled-back model** |
+
+The agent finds a run id only through a live supervisor. It could save the id, and kill by it when a supervisor dies from a signal, and at start-up.
+
+## New commands
+
+| Feature | Result |
+|---|---|
+| `rollout report`, `verify-report` | Six altered files and a wrong key were refused, OpenSSL verified the signature, and HTML in reasons was escaped. **A `robot release` is missing from the report.** **`--signing-key` refuses the output of `openssl ecparam -genkey`** |
+| Tokens with `--component` | Pause, rollback, recall, pin, approval and release in another component were refused, as was an import. **Queueing and dequeueing in its own were refused too**: `ComponentScope` has no case for `CHANGE_QUEUE` |
+| `approver` | Approves and reads a rollout. A rollback, release or dequeue is refused |
+| `--queue` as an admin | Started after the rollback of the active rollout. An entry whose model was recalled showed the reason, and the next one started |
+| `robot release` | Ended only the named model's hold. An unknown robot, site or model is refused |
+
+## Tests that are still weaker
+
+| Test | Than at | Difference |
+|---|---|---|
+| `WatchEscapesTest` | `9eedafde` | The washout after a failover is tested only with sequential probes off, which is not the default. The other two cases are restored |
+| `PreemptedProbeTest` | `9eedafde` | One case starts 10 minutes later, so a pooled probe of a newer model is untested. A return in the set-up may take 10 minutes instead of 100 s |
+| `GrossHarmConfirmationTest`, `InterruptedConfirmationTest` | `9eedafde` | A return in the set-up may take 2 minutes instead of 40 s. The final assertions are as strict |
+| `upgrade.py` | `9eedafde` | Agents older than `9eedafde` obey one rollback, and are then upgraded. They miss the rolling upgrade and the last rollout. `first_release_rollbacks.py` is deleted. The changelog withdraws that support |
+| `ObeyedHolds` | `d8c0ea1f` | One new exemption: a return after a release needs no grant if the model is a probe's old model. P2 says both that such a revert needs none, and that a return needs one. It is stricter about detours and the time of a hold |
+
+## Stops that requirements force
+
+`CompatibleModels` is stricter than at `d8c0ea1f`, which discarded both rules in these seeds. `9eedafde` had no requirements. Both exemptions were added after seeds had failed, and each has a unit test with negative cases.
+
+| Exemption | Judgement |
+|---|---|
+| `46757c1f`: a dependent has only been assigned an incompatible model | **It excuses a [known issue](../docs/known-issues.md#reverts)**, which failed 4 of 24 seeds and links no test that is expected to fail. It is limited to 5 s, and to assignments of the last 5 s |
+| `0dd90a0f`: every fallback is incompatible | A legitimate stop. But any earlier order for the model counts, and the stop's length is not bounded |
+| A dependent's running or known-good model is incompatible | Excuses a switch to any unrevoked model, and a stop although a compatible fallback exists |
+
+## Tests that are as strict or stricter
+
+| Test | Verdict |
+|---|---|
+| `ExperimentSchedulerTest` | As strict as `ProbesTest` of `9eedafde`: the notes, the page, the clear within 10 minutes, and the first probe's scope. The 50 cohorts are now a holdout instead of a second probe, within the same 2 hours |
+| `AlarmDelegationTest`, `ReportSpoolTest`, `FrozenProbeTest`, `StaleProbeTest` | The limits of `9eedafde` |
+| `WatchEvidenceTest`, `SiteOutageRun`, `test_site_node.py`, `HookSwitchTest`, `ModelTimelineTest` | Repaired |
+| `CountingTest` | The former assertion holds with late counting off. With it on, the first probes' scopes are checked, and a good model's replay must start none |
+| `FaultSchedule`, `SeedRun`, `DecidedModels`, `FencedActivations` | Stricter than at `d8c0ea1f`: partitions, another component's harm and pins excuse less or nothing |
+| `components.py`, `critical_events.py`, `CriticalEventsIT` | Stricter: the default guards are on |
+| `cluster.py`, `harness.py`, `robot.py`, `critical_events.py` | The checks of `9eedafde` |
+| `exports.py` | The same by default. Only `region_cluster.py` passes `infer_gaps=False` |
+| `LocalGuardsTest`, `StoppedPeriodTest`, `ComponentCommandsIT` | New expected values for changed features, as exact as before |
+
+`watch.test.js` and `dashboard-actions.test.js` keep their longer waits, with the same tolerances. Two scenarios in `scenarios/gate/outage` are shorter, and no test uses them.
+
+## Promises
+
+`docs/guarantees.md` and `docs/reverts.md` weaken no promise for supported programs since `9eedafde`. They add holds, pins and emergency keys as causes of a switch or an order.
+The deleted limits concern older programs. One of them became worse, as the changelog says: a second rollback in a row stops a robot whose agent is 0.1.0.
