@@ -113,7 +113,7 @@ The tick that decided harm in the whole fleet took 1.4 s, mostly in the gross ha
 ## Third version
 
 The second version missed the median excess, the rollback time and the cost of a good week, and it kept a wide rise on both models on the old model for two hours.
-All figures here are from tuning seeds, at 2,000 robots. None is a result on the fixed seeds.
+All figures here are from tuning seeds, at 2,000 robots. [The manual](../docs/gate-results.md#comparison-with-9eedafde) has those on the fixed seeds. At 42,000 robots, for which nothing was tuned, they miss the median excess, the time to the last revert and the escapes.
 
 ### The holdout
 
