@@ -115,6 +115,10 @@ The tick that decided harm in the whole fleet took 1.4 s, mostly in the gross ha
 The second version missed the median excess, the rollback time and the cost of a good week, and it kept a wide rise on both models on the old model for two hours.
 All figures here are from tuning seeds, at 2,000 robots. [The manual](../docs/gate-results.md#comparison-with-9eedafde) has those on the fixed seeds. At 42,000 robots, for which nothing was tuned, they miss the median excess, the time to the last revert and the escapes.
 
+**Wald's bounds and the bets on x5 (`2aa38e25`, `eea21b5c` and `8dda63d2`) were taken out again.** They met the aims at 2,000 robots, but slowed proofs at busy sites.
+For twelvefold harm at one site of 40 robots (`GateRunnerTest`, 12 seeds), the proof took 402 to 1,527 s with them, and over that test's 20 minutes in four. Without them it took 600 to 1,186 s.
+No single constant restored that: neither the target event rate, the least or largest probability, the longest interval nor the urgent ratio. The figures of the manual on fixed seeds were measured with the first two commits.
+
 ### The holdout
 
 A rise that continues on the old model is a surge, or harm that outlasts a switch. Only time on the old model tells them apart, but a sample suffices for that.

@@ -157,18 +157,11 @@ public final class AnomalyFilter {
     /** The events of such a scope are from its probe's returns, which the controls do not match. */
     private boolean isMostlyProbed(int scope) {
         return context.streamEligible(scope)
-                        .map(cohort ->
-                                isInIncidentProbe(cohort) ? 1 : context.assignments.isOnCandidate(cohort) ? -1 : 0)
+                        .map(cohort -> context.assignments.isProbed(cohort)
+                                ? 1
+                                : context.assignments.isOnCandidate(cohort) ? -1 : 0)
                         .sum()
                 >= 0;
-    }
-
-    /** The arms of a dense probe are as comparable as those of a stage. */
-    private boolean isInIncidentProbe(int cohort) {
-        return context.assignments.isProbed(cohort)
-                && context.findProbe(cohort)
-                        .filter(DenseProbe.class::isInstance)
-                        .isEmpty();
     }
 
     /** Without its odds, any open probe would explain an anomaly from before a restart. */
@@ -212,7 +205,7 @@ public final class AnomalyFilter {
     private boolean isCompared(int cohort, Finding anomaly) {
         return context.layout.isMember(cohort, anomaly.scope())
                 && context.assignments.isEligible(cohort)
-                && !isInIncidentProbe(cohort);
+                && !context.assignments.isProbed(cohort);
     }
 
     private boolean isSharedByControls(Finding anomaly, Run run) {

@@ -21,9 +21,9 @@ final class PeriodPlanner {
     private static final int MAX_BUILD_UP_COHORT_COUNT = 48;
 
     /** The counted events per second on the candidate that the returns of a harmed scope aim for. */
-    private static final double TARGET_EVENT_RATE = 0.02;
+    private static final double TARGET_EVENT_RATE = 0.04;
 
-    private static final double MAX_PROBABILITY = 0.22;
+    private static final double MAX_PROBABILITY = 0.25;
 
     /** TARGET_EVENT_RATE alone would allow a wide scope many minutes without a return. */
     private static final double MIN_MEAN_PROBABILITY = 1 / 12.0;
@@ -33,7 +33,7 @@ final class PeriodPlanner {
     private static final double URGENT_SPEEDUP = 1.6;
 
     /** The scope has a return at least this often on average, unless that needs more than MAX_PROBABILITY. */
-    private static final double MAX_RETURN_INTERVAL_SECONDS = 700;
+    private static final double MAX_RETURN_INTERVAL_SECONDS = 500;
 
     /** Harm may multiply each cohort's rate or add to it. The expected excess follows the rate to this power. */
     private static final double EXCESS_EXPONENT = 0.5;
@@ -46,21 +46,18 @@ final class PeriodPlanner {
     // Once the returns have this log likelihood ratio against harm, further ones cost little and end the probe sooner.
     private static final double DOUBT_LOG_RATIO = -0.3;
     private static final double DOUBT_PROBABILITY = 0.5;
-    private static final double DOUBT_SPEEDUP = 10;
+    private static final double DOUBT_SPEEDUP = 6;
 
     private static final double MAX_OVERDUE_PROBABILITY = 0.4;
     private static final double OVERDUE_RETURN_COUNT = 1.5;
     private static final double MIN_RATIO = 2;
+    private static final double TYPICAL_PROBABILITY = 0.15;
 
-    // The bounds of a period's log likelihood ratio, with the least excess events for a proof
-    // (journal/withdraw-first.md).
-    private static final double MIN_BOUND = 1.2;
-    private static final double MAX_BOUND = 2.3;
-    private static final double LOWER_BOUND_SHARE = 0.85;
-    private static final double LOG_RATIO_PER_EXTRA_EVENT = 0.5;
+    /** A return's two switches count as this many excess events. */
+    private static final double SWITCH_COST = 0.1;
 
     /** A period bets on the estimated ratio to this power, because an overestimate costs more than an underestimate. */
-    private static final double BET_EXPONENT = 0.9;
+    private static final double BET_EXPONENT = 0.85;
 
     private static final int MAX_EVENT_LIMIT = 6;
     private static final double MIN_TIMEOUT_SECONDS = 5;
@@ -116,7 +113,7 @@ final class PeriodPlanner {
         floods = probe.testsFlood();
         doubtsHarm = probe.computeReturnLogRatio() < DOUBT_LOG_RATIO;
         buildUpMillis = probe.state.getSequential().getBuildUpMillis();
-        ratio = floods ? FLOOD_RATIO : Math.min(FLOOD_RATIO, probe.estimateBetRatio());
+        ratio = floods ? FLOOD_RATIO : Math.min(FLOOD_RATIO, probe.estimateRatio());
         washoutSeconds = (double) CohortPeriod.getWashoutMillis(context) / 1000;
         alternates = drawable.length >= MIN_ALTERNATING_COHORT_COUNT;
         meanRobotRate = Arrays.stream(drawable).mapToDouble(rates).sum()
@@ -138,7 +135,7 @@ final class PeriodPlanner {
                                 * Arrays.stream(cohorts)
                                         .mapToDouble(cohort -> computeWeight(cohort)
                                                 * rates.applyAsDouble(cohort)
-                                                / (1 + computeWashoutCost(cohort) / estimateEventCount(cohort)))
+                                                / (1 + computeWashoutCost(cohort) / computeEventLimit(cohort)))
                                         .sum()
                         + 1e-12);
         minWeightScale = Math.max(
@@ -155,7 +152,7 @@ final class PeriodPlanner {
                                                         / (washoutSeconds
                                                                 + computeTimeoutSeconds(
                                                                         cohort,
-                                                                        estimateEventCount(cohort),
+                                                                        computeEventLimit(cohort),
                                                                         rates.applyAsDouble(cohort))))
                                                 .sum()
                                 + 1e-12));
@@ -190,7 +187,7 @@ final class PeriodPlanner {
         return Math.max(
                 Math.min(maxProbability, minWeightScale * computeWeight(cohort)),
                 Math.min(
-                        doubtsHarm ? DOUBT_PROBABILITY : maxProbability / Math.sqrt(estimateEventCount(cohort)),
+                        doubtsHarm ? DOUBT_PROBABILITY : maxProbability / Math.sqrt(computeEventLimit(cohort)),
                         weightScale * computeWeight(cohort)));
     }
 
@@ -204,32 +201,27 @@ final class PeriodPlanner {
                     BUILD_UP_FACTOR * (double) buildUpMillis / 1000
                             + Math.min(2 * MAX_TIMEOUT_SECONDS, BUILD_UP_EVENT_COUNT / rate));
         }
-        if (floods) {
-            double floodRatio = Math.max(ratio, 1.5 / (FLOOD_TIMEOUT_SECONDS * rate));
-            return StoppedPeriod.ofEventLimit(probability, rate, floodRatio, 1, computeTimeoutSeconds(cohort, 1, rate));
-        }
         int usedSwitchCount =
                 context.layout.getSpec().getSwitchLimit() - context.assignments.countRemainingSwitches(cohort);
-        int extraEventCount = alternates ? 0 : usedSwitchCount / SWITCHES_PER_EVENT;
-        double bound = computeBound(cohort) + LOG_RATIO_PER_EXTRA_EVENT * extraEventCount;
-        double betRatio = Math.pow(computeRatio(cohort), BET_EXPONENT);
-        // A period shorter than MIN_TIMEOUT_SECONDS could end before the last robot has left its washout.
-        double lowerBound = Math.max(LOWER_BOUND_SHARE * bound, (betRatio - 1) * rate * MIN_TIMEOUT_SECONDS);
+        int eventLimit =
+                computeEventLimit(cohort, probability) + (alternates ? 0 : usedSwitchCount / SWITCHES_PER_EVENT);
+
         return StoppedPeriod.ofEventLimit(
-                        probability,
-                        rate,
-                        betRatio,
-                        MAX_EVENT_LIMIT + extraEventCount,
-                        computeTimeoutSeconds(cohort, 2 * estimateEventCount(cohort) + extraEventCount, rate))
-                .limitLogRatio(-lowerBound, bound);
+                probability,
+                rate,
+                floods
+                        ? Math.max(ratio, 1.5 / (FLOOD_TIMEOUT_SECONDS * rate))
+                        : Math.pow(computeRatio(cohort), BET_EXPONENT),
+                eventLimit,
+                computeTimeoutSeconds(cohort, eventLimit, rate));
     }
 
-    private double computeTimeoutSeconds(int cohort, int eventCount, double rate) {
+    private double computeTimeoutSeconds(int cohort, int eventLimit, double rate) {
         return Math.max(
                 MIN_TIMEOUT_SECONDS,
                 Math.min(
                         floods ? FLOOD_TIMEOUT_SECONDS : MAX_TIMEOUT_SECONDS,
-                        (eventCount + 0.5) / ((computeRatio(cohort) - 1) * rate)));
+                        (eventLimit + 0.5) / ((computeRatio(cohort) - 1) * rate)));
     }
 
     /** Returns the ratio that {@code cohort} is expected to have if its scope is harmed. */
@@ -240,16 +232,26 @@ final class PeriodPlanner {
                 : Math.max(MIN_RATIO, 1 + (ratio - 1) * Math.pow(meanRobotRate / robotRate, 1 - EXCESS_EXPONENT));
     }
 
-    /** Returns the log likelihood ratio at which a period stops. A costly washout justifies a longer period. */
-    private double computeBound(int cohort) {
-        return Math.min(MAX_BOUND, MIN_BOUND + computeWashoutCost(cohort));
+    /** Returns the limit with the most evidence per excess event, including those of the washout. */
+    private int computeEventLimit(int cohort, double probability) {
+        double cohortRatio = computeRatio(cohort);
+        double logRatioPerEvent = Math.log(cohortRatio) - 1 + 1 / cohortRatio;
+        // No period shows more than its coin, which has this entropy per return.
+        double maxLogPayoff = -Math.log(probability) - (1 - probability) / probability * Math.log1p(-probability);
+        double fixedCost = computeWashoutCost(cohort) + SWITCH_COST;
+        IntToDoubleFunction efficiency = limit ->
+                -Math.expm1(-limit * logRatioPerEvent / maxLogPayoff) / (limit * (1 - 1 / cohortRatio) + fixedCost);
+        int limit = 1;
+        while (!floods
+                && limit < MAX_EVENT_LIMIT
+                && efficiency.applyAsDouble(limit + 1) > efficiency.applyAsDouble(limit)) {
+            limit++;
+        }
+        return limit;
     }
 
-    /** Returns about how many events a harmed return has before it stops. */
-    private int estimateEventCount(int cohort) {
-        double cohortRatio = computeRatio(cohort);
-        double count = computeBound(cohort) / (Math.log(cohortRatio) - 1 + 1 / cohortRatio);
-        return floods ? 1 : (int) Math.max(1, Math.min(MAX_EVENT_LIMIT, Math.round(count)));
+    private int computeEventLimit(int cohort) {
+        return computeEventLimit(cohort, TYPICAL_PROBABILITY);
     }
 
     private double computeWashoutCost(int cohort) {

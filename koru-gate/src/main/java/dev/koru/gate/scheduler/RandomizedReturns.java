@@ -33,7 +33,7 @@ final class RandomizedReturns {
     /** About what a harmed return adds to the log e-value, with the periods on the old model between two returns. */
     private static final double RETURN_LOG_PAYOFF = 1.5;
 
-    private static final double MAX_BRIEF_SECONDS = 700;
+    private static final double MAX_BRIEF_SECONDS = 400;
 
     private static final long PLAN_INTERVAL_MILLIS = 60_000;
 

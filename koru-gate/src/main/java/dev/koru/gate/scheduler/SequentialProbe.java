@@ -42,9 +42,6 @@ final class SequentialProbe extends Probe implements IncidentProbe {
     /** The posterior odds test large rises, so their fall also refutes another detector's anomaly of this ratio. */
     private static final double MIN_REFUTABLE_RATIO = 4;
 
-    private static final double TYPICAL_RATIO = 5;
-    private static final double TYPICAL_EVENT_COUNT = 4;
-
     /** A rise on the old model does not explain an anomaly of this many times its level. */
     private static final double UNEXPLAINED_RATIO = 2;
 
@@ -300,17 +297,6 @@ final class SequentialProbe extends Probe implements IncidentProbe {
         return testsFlood() ? RiseAttribution.OVERWHELMING_RATIO : IncidentProbe.estimateRatio(state, 1);
     }
 
-    /** The odds reach their threshold after too few events to estimate the ratio, so the first bets assume a typical one. */
-    double estimateBetRatio() {
-        double count = state.getCandidateObservedCount();
-        return record.getStartedByOdds() && estimateRatio() < TYPICAL_RATIO
-                ? Math.max(
-                        estimateRatio(),
-                        (count + TYPICAL_EVENT_COUNT)
-                                / (state.getCandidateExpectedCount() + TYPICAL_EVENT_COUNT / TYPICAL_RATIO))
-                : estimateRatio();
-    }
-
     @Override
     public boolean favorsHarm() {
         return computeReturnLogRatio() > 0;
@@ -491,8 +477,7 @@ final class SequentialProbe extends Probe implements IncidentProbe {
                 decision.getConditions().isDataFresh() || streamSample().anyMatch(decision::hasFreshData);
         if (awaitsBuildUp()) {
             canClear = false;
-        } else if (oldModel.continues(Math.max(isDominantSite() ? PROTECTED_LOG_E_VALUE : 0, logEValue))
-                && !exceedsOldModel()) {
+        } else if (oldModel.continues(Math.max(0, logEValue)) && !exceedsOldModel()) {
             boolean large = oldModel.isFlooded() || oldModel.getUpperLevel() > LARGE_LEVEL;
             if (!large || record.getBuildUpMillis() > 0 || getElapsedMillis() >= computeWaitMillis()) {
                 return canClear ? Outcome.CLEAR : Outcome.OPEN;
@@ -631,8 +616,7 @@ final class SequentialProbe extends Probe implements IncidentProbe {
             // The odds test only large rises, and no wider scope would find a smaller one.
             return false;
         }
-        // Robots that switch late lose the exact test wealth too, but add nothing to the returns' expected events.
-        if (logRatio < REFUTING_LOG_E_VALUE / 2 && getLogEValue() < REFUTING_LOG_E_VALUE) {
+        if (logRatio < 0 && getLogEValue() < REFUTING_LOG_E_VALUE) {
             return true;
         }
         // Other probes and filters also lower the odds, so a clear needs quiet returns or a probe that explains the
