@@ -142,7 +142,7 @@ public final class GrossHarmConfirmation {
         // The alarms stay until the rollback is saved, which ends this gate.
         List<Finding> confirmed = new ArrayList<>();
         boolean refutable = nowMillis - startMillis >= MIN_REFUTATION_MILLIS
-                && context.findings.hasEarlyEvidence(startMillis)
+                && context.earlyEvidence.affectsAlarm(startMillis)
                 && findSurge().isEmpty();
         for (Finding finding : listUnrefutedFindings()) {
             double continuedEvidence = computeContinuedEvidence(finding, listReadableCohorts(finding, decision));

@@ -13,16 +13,12 @@ import java.util.function.Predicate;
 public final class FindingQueue {
     private static final long LIFETIME_MILLIS = 60_000;
 
-    /** An alarm may depend on early evidence for this long. */
-    private static final long EARLY_EVIDENCE_LIFETIME_MILLIS = 15_000;
-
     private record Key(Evidence.Rule rule, int scope, int metric) {}
 
     private record Entry(Finding finding, long timeMillis) {}
 
     private final Observations observations;
     private final Map<Key, Entry> entries = new LinkedHashMap<>();
-    private long earlyEvidenceEndMillis = Long.MIN_VALUE;
 
     FindingQueue(Observations observations) {
         this.observations = observations;
@@ -38,16 +34,6 @@ public final class FindingQueue {
                                 && later.timeMillis() - earlier.timeMillis() < LIFETIME_MILLIS
                         ? earlier
                         : later);
-    }
-
-    /** Records that the gross harm rule got events only by an exception for the first seconds of a rise, which surges pass too. */
-    public void recordEarlyEvidence() {
-        earlyEvidenceEndMillis = observations.getTimeMillis() + EARLY_EVIDENCE_LIFETIME_MILLIS;
-    }
-
-    /** Returns whether a gross harm alarm at {@code alarmMillis} may depend on {@link #recordEarlyEvidence early evidence}. */
-    public boolean hasEarlyEvidence(long alarmMillis) {
-        return alarmMillis < earlyEvidenceEndMillis;
     }
 
     /** Removes all alarms that pass {@code isDue}, and returns those that have not expired, oldest first. */

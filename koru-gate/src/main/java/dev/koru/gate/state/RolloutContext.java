@@ -41,6 +41,7 @@ public final class RolloutContext {
     public final ChartLog chartLog;
     public final SwitchTimer switchTimer;
     public final FindingQueue findings;
+    public final EarlyEvidence earlyEvidence;
     public final RobotHolds robotHolds;
     public final ForeignHarm foreignHarm;
     public final Blame blame;
@@ -68,6 +69,7 @@ public final class RolloutContext {
         chartLog = new ChartLog(observations, assignments);
         switchTimer = new SwitchTimer(observations, assignments);
         findings = new FindingQueue(observations);
+        earlyEvidence = new EarlyEvidence(observations);
         robotHolds = new RobotHolds(layout);
         probesByCohort = new ProbeView[layout.getCohortCount()];
         blame = new Blame(this, layout);

@@ -179,7 +179,7 @@ public final class GrossHarmRule extends Detector {
             boolean exceedsLimit = siteCount >= computeSiteEventLimit(detector);
             if (!exceedsLimit || siteCount < detector.computeEarlySiteEventLimit()) {
                 if (exceedsLimit) {
-                    context.findings.recordEarlyEvidence();
+                    context.earlyEvidence.recordUse();
                 }
                 detector.countSiteEvent(siteCount);
                 detector.siteCounts[siteIndex] = detector.runNumber;

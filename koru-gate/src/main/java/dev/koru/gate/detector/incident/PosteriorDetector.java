@@ -376,7 +376,7 @@ public final class PosteriorDetector extends Detector {
             return false;
         }
         if (!close) {
-            context.findings.recordEarlyEvidence();
+            context.earlyEvidence.recordUse();
         }
         return true;
     }
