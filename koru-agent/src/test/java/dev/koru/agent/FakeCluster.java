@@ -57,6 +57,7 @@ public final class FakeCluster {
     public boolean answersPings = true;
     public boolean acknowledging = true;
     public int summaryPeriodMillis;
+    public boolean permitsDoublePeriod;
     public int permittedAcknowledgementDelayMillis;
     public int grantCount;
     public final List<Long> firstFrameTransitMillis = new ArrayList<>();

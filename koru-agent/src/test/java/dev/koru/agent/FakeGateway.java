@@ -106,6 +106,7 @@ public final class FakeGateway {
                 .setPing(cluster.answersPings ? frame.getPing() : 0)
                 .setDegraded(degraded)
                 .setAcknowledgementDelayMillis(cluster.permittedAcknowledgementDelayMillis)
+                .setPermitsDoublePeriod(cluster.permitsDoublePeriod)
                 .setSummaryPeriodMillis(cluster.summaryPeriodMillis);
         if (degraded) {
             healthySinceMillis = eventLoop.getTimeMillis();

@@ -25,6 +25,7 @@ public final class ComponentCounts {
             added.advanceTime(main.getTimeMillis());
             added.setSkippedMillis(main.getSkippedMillis());
             added.setUnverifiedMillis(main.getUnverifiedMillis());
+            added.setUnreportedMillis(main.unreportedMillis);
             return added;
         });
     }

@@ -31,6 +31,9 @@ public final class FleetCounts {
     /** Whether stale data is added to the {@link LateCounts}. */
     boolean keepsLateCounts;
 
+    /** See {@link #setUnreportedMillis}. */
+    long unreportedMillis;
+
     private @Nullable CohortCounts[] cohortsById = {};
 
     /** The version of each cohort's latest change, so that an update visits only the cohorts that it lists. */
@@ -51,6 +54,14 @@ public final class FleetCounts {
     FleetCounts(boolean extrapolates) {
         this.extrapolates = extrapolates;
         sums = new SumTable(extrapolates);
+    }
+
+    /**
+     * Sets the mean time that a working robot has yet to report. The extrapolated working time may exceed a partition's by that much
+     * for each. Otherwise it would trail the events, which arrive at once, and a model's first seconds would look harmful.
+     */
+    public void setUnreportedMillis(long unreportedMillis) {
+        this.unreportedMillis = unreportedMillis;
     }
 
     /** Sets the generation of the log from which a partition's next update comes. A recovery or rebuild raises it, and can lower the counts. */

@@ -359,7 +359,12 @@ public final class ModelCounts {
         storedFailedCount = row.getRobotCounts(RobotGauge.FAILED.ordinal());
         boolean announce = selectGauges(fromGateways);
         announce |= setRobotCount(RobotGauge.SILENT, row.getRobotCounts(RobotGauge.SILENT.ordinal()));
-        workingSeconds = Math.max(usesGatewayGauges ? workingSeconds : 0, row.getWorkingSeconds());
+        if (!usesGatewayGauges) {
+            workingSeconds = Math.min(
+                    workingSeconds,
+                    row.getWorkingSeconds() + 0.001 * storedWorkingCount * (double) fleet.unreportedMillis);
+        }
+        workingSeconds = Math.max(workingSeconds, row.getWorkingSeconds());
         maxExtrapolationMillis = MAX_UPDATE_INTERVAL_MILLIS;
         backlogSeconds = row.getBacklogSeconds();
         markChanged();

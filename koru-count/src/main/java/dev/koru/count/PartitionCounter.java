@@ -63,6 +63,7 @@ public final class PartitionCounter {
     private long watermarkMillis;
     private long silenceMaskedUntilMillis;
     private boolean defersSilence;
+    private long maxPeriodMillis = RobotLimits.MAX_SUMMARY_PERIOD_MILLIS;
 
     // The latest summary, to which named metrics belong.
     private @Nullable TrackedRobot summaryRobot;
@@ -283,6 +284,11 @@ public final class PartitionCounter {
         defersSilence = deferred;
     }
 
+    /** Sets whether a punctual summary of a double period is timely, as from feature level 7. By default, or after a restore, it is a backlog. */
+    public void setDoublePeriodSupport(boolean supported) {
+        maxPeriodMillis = supported ? RobotLimits.DOUBLE_PERIOD_MILLIS : RobotLimits.MAX_SUMMARY_PERIOD_MILLIS;
+    }
+
     /** See {@link EventCounter#setLateCounting}. */
     public void setLateCounting(boolean enabled) {
         events.setLateCounting(enabled);
@@ -434,8 +440,7 @@ public final class PartitionCounter {
             cohort.getLateCounts().addWork(summaryModelId, summaryEndMillis, workingMillis);
             return;
         }
-        long arrivalIntervalMillis =
-                Math.min(RobotLimits.MAX_SUMMARY_PERIOD_MILLIS, counts.getTimeMillis() - robot.lastArrivalMillis);
+        long arrivalIntervalMillis = Math.min(maxPeriodMillis, counts.getTimeMillis() - robot.lastArrivalMillis);
         if (counts.getTimeMillis() - summaryEndMillis > EventCounter.MAX_TIMELY_AGE_MILLIS) {
             cohort.addUntimedWork(summaryModelId, workingMillis * 0.001);
         } else if (intervalMillis - arrivalIntervalMillis > MAX_JITTER_MILLIS) {

@@ -68,6 +68,50 @@ class PartitionCounterTest {
         assertThat(publishCounts().getModel(OLD_MODEL_ID).backlogSeconds).isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 4", "true, 0"})
+    void punctualSummaryOfADoublePeriodIsNoBacklog(boolean supported, double expectedSeconds) {
+        counter.setDoublePeriodSupport(supported);
+        nowMillis += 4000;
+        counter.addSummary(0, OLD_MODEL_ID, nowMillis, 4000, 4000, 0, 0, 0, 0, 0, 0);
+        addTakeovers(0, OLD_MODEL_ID, nowMillis, 1);
+
+        assertThat(publishCounts().getModel(OLD_MODEL_ID).backlogSeconds).isEqualTo(expectedSeconds);
+    }
+
+    /** All robots switch, report that at once, and then send summaries of a double period with evenly spread phases. */
+    @ParameterizedTest
+    @CsvSource({"0, 1.75", "2000, 0"})
+    void workingTimeOfANewModelDoesNotTrailItsDoublePeriods(long unreportedMillis, double expectedLagSeconds) {
+        counter.setDoublePeriodSupport(true);
+        controller.setUnreportedMillis(unreportedMillis);
+        long switchMillis = nowMillis;
+        for (int robotId = 0; robotId < ROBOT_COUNT; robotId++) {
+            counter.addSummary(robotId, NEW_MODEL_ID, nowMillis, 1, 1, 0, 0, 0, 0, 0, 0);
+        }
+        publishCounts();
+
+        for (int step = 0; step < 5 * ROBOT_COUNT; step++) {
+            nowMillis += 4000 / ROBOT_COUNT;
+            int intervalMillis = (int) Math.min(4000, nowMillis - switchMillis);
+            counter.addSummary(
+                    step % ROBOT_COUNT, NEW_MODEL_ID, nowMillis, intervalMillis, intervalMillis, 1, 0, 0, 0, 0, 0);
+            counter.advanceWatermark(nowMillis);
+            double lagSeconds = (double) (nowMillis - switchMillis) / 1000
+                    - publishCounts().getModel(NEW_MODEL_ID).getWorkingSeconds() / ROBOT_COUNT;
+            if (step >= ROBOT_COUNT) {
+                assertThat(lagSeconds).isCloseTo(expectedLagSeconds, within(0.01));
+            }
+        }
+
+        nowMillis += 1000;
+        for (int robotId = 0; robotId < ROBOT_COUNT; robotId++) {
+            counter.addSummary(robotId, OLD_MODEL_ID, nowMillis, 1, 1, 0, 0, 0, 0, 0, 0);
+        }
+        assertThat(publishCounts().getModel(NEW_MODEL_ID).getWorkingSeconds() / ROBOT_COUNT)
+                .isCloseTo(20 - 1.75, within(0.01));
+    }
+
     @Test
     void countsAFaultyRobotAgainOnlyAfterThreeOthers() {
         for (int robotId : new int[] {0, 0, 1, 2, 0, 3, 0}) {

@@ -4,6 +4,7 @@ import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.RevertOrder;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -107,6 +108,32 @@ final class CohortState {
     /** Returns whether all that differs from {@code earlier} are the models of a rollout that is to come. */
     boolean differsOnlyInNewModels(CohortState earlier) {
         return clearNewModels(saved).equals(clearNewModels(earlier.saved));
+    }
+
+    /**
+     * Returns whether this state only completes the end of a rollout for a robot that follows {@code earlier}: it settles an order that
+     * has taken effect, or revokes a model that the robot only stores.
+     */
+    boolean onlyFollowsUp(CohortState earlier) {
+        Set<String> unusedDigests = new HashSet<>(earlier.masked.getRevokedDigestsList());
+        unusedDigests.add(earlier.masked.getPrefetch().getDigest());
+        for (RevertOrder order : orders) {
+            if (!earlier.orderIds.contains(order.getOrderId()) && !unusedDigests.contains(order.getDigest())) {
+                return false;
+            }
+        }
+        return unusedDigests.containsAll(masked.getRevokedDigestsList())
+                && earlier.masked.getLocalGuardsList().containsAll(masked.getLocalGuardsList())
+                && clearEndedRollout(masked).equals(clearEndedRollout(earlier.masked));
+    }
+
+    private static DesiredState clearEndedRollout(DesiredState desired) {
+        DesiredState.Builder remaining = desired.toBuilder()
+                .clearPrefetch()
+                .clearRevokedDigests()
+                .clearWithdrawnRolloutId()
+                .clearLocalGuards();
+        return (desired.hasCandidate() ? remaining : remaining.clearRolloutId().clearCandidateUnpromoted()).build();
     }
 
     private static Stream<ModelManifest> streamDownloads(DesiredState desired) {

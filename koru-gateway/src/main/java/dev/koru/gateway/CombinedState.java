@@ -20,7 +20,12 @@ import java.util.function.Function;
  */
 final class CombinedState {
     /** How a state differs from an earlier one. */
-    record Change(boolean sameDesiredState, boolean sameOrders, boolean withdrawsTarget, boolean onlyStartsDownload) {}
+    record Change(
+            boolean sameDesiredState,
+            boolean sameOrders,
+            boolean withdrawsTarget,
+            boolean onlyStartsDownload,
+            boolean onlyFollowsUp) {}
 
     private final SortedMap<String, CohortState> statesByComponent;
     private final List<RevertOrder> orders;
@@ -94,19 +99,22 @@ final class CombinedState {
             boolean withdrawsTarget = false;
             boolean addsModel = false;
             boolean differsOnlyInNewModels = sameDesiredState;
+            boolean onlyFollowsUp = sameDesiredState;
             for (Map.Entry<String, CohortState> entry : statesByComponent.entrySet()) {
                 CohortState before = earlier.getState(entry.getKey());
                 sameDesiredState &= entry.getValue().getSaved().equals(before.getSaved());
                 withdrawsTarget |= entry.getValue().withdrawsTarget(before);
                 addsModel |= entry.getValue().addsModel(before);
                 differsOnlyInNewModels &= entry.getValue().differsOnlyInNewModels(before);
+                onlyFollowsUp &= entry.getValue().onlyFollowsUp(before);
             }
             boolean sameOrders = orderIds.equals(earlier.orderIds);
             change = new Change(
                     sameDesiredState,
                     sameOrders,
                     withdrawsTarget,
-                    addsModel && differsOnlyInNewModels && sameOrders && !withdrawsTarget);
+                    addsModel && differsOnlyInNewModels && sameOrders && !withdrawsTarget,
+                    onlyFollowsUp && !addsModel && !withdrawsTarget);
             changes.put(earlier.cacheKey, change);
         }
         return change;

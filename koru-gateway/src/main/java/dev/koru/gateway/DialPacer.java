@@ -71,7 +71,11 @@ final class DialPacer {
 
     /** Returns the delay between two dials of a robot on a degraded gateway. It falls as robots leave for their standbys. */
     int getSearchDelayMillis(int robotId) {
-        double phase = (robotId * 0.618_033_988_75) % 1;
-        return (int) ((0.5 + phase) * activeCount * 1000 / DIALS_PER_SECOND);
+        return (int) ((0.5 + getPhase(robotId)) * activeCount * 1000 / DIALS_PER_SECOND);
+    }
+
+    /** Maps the robot ids evenly to the interval from 0 to 1. */
+    static double getPhase(int robotId) {
+        return (robotId * 0.618_033_988_75) % 1;
     }
 }

@@ -76,6 +76,11 @@ final class DirectiveTracker {
         return compareState(view, robot).onlyStartsDownload() && sentDirective.getCohortId() == robot.cohortId();
     }
 
+    /** Returns whether the next directive only follows up a withdrawal. See {@link CohortState#onlyFollowsUp}. */
+    boolean isFollowUp(FleetView view, FleetView.Placement robot) {
+        return compareState(view, robot).onlyFollowsUp() && !hasOtherChanges(view, robot);
+    }
+
     Directive createDirective(FleetView view, FleetView.Placement robot) {
         return ReleasedHolds.addIds(describeStates(view, robot), ReleasedHolds.listIds(view, robot.robotId()));
     }
@@ -148,7 +153,13 @@ final class DirectiveTracker {
     /** Ignores the stamp. */
     private boolean isDirectiveOutdated(FleetView view, FleetView.Placement robot) {
         return !compareState(view, robot).sameDesiredState()
-                || sentDirective.getCohortId() != robot.cohortId()
+                || hasOtherChanges(view, robot)
+                || (obeysOrders && listSettledOrderIds(view).size() > settledCount);
+    }
+
+    /** Ignores the desired states and the orders. */
+    private boolean hasOtherChanges(FleetView view, FleetView.Placement robot) {
+        return sentDirective.getCohortId() != robot.cohortId()
                 || !sentDirective
                         .getDesired()
                         .getReleasedHoldIdsList()
@@ -158,11 +169,8 @@ final class DirectiveTracker {
                 || sentDirective.getLeaseMillis()
                         != view.getClusterView().settings().getLeaseMillis()
                 || (obeysOrders
-                        && (addressListId
-                                        != view.getAddresses()
-                                                .getList(robot.siteId())
-                                                .getListId()
-                                || listSettledOrderIds(view).size() > settledCount));
+                        && addressListId
+                                != view.getAddresses().getList(robot.siteId()).getListId());
     }
 
     private List<Long> listSettledOrderIds(FleetView view) {

@@ -190,6 +190,10 @@ final class FleetView {
                 : 0;
     }
 
+    boolean permitsDoublePeriod() {
+        return RobotLimits.permitsDoublePeriod(clusterView.fleet().getRobotNamesCount(), clusterView.settings());
+    }
+
     long getGeneration() {
         return clusterView.stamp().getGeneration();
     }

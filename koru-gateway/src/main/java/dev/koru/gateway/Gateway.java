@@ -66,7 +66,8 @@ public final class Gateway {
                 sessions,
                 new GatewayMetrics(registry, sessions));
         for (int index = 0; index < shardCount; index++) {
-            shards.add(new Shard(environment.createBatchingEventLoop("gateway-shard", SHARD_BATCH_DELAY), services));
+            shards.add(new Shard(
+                    environment.createBatchingEventLoop("gateway-shard", SHARD_BATCH_DELAY), services, shardCount));
         }
     }
 

@@ -42,8 +42,8 @@ final class RobotSession {
 
     /** Applies near the connection limit, so that standbys cannot lock out a robot that has no connection. */
     private static final long EVICTION_TIMEOUT_MILLIS = 1000;
-    /** A connection that closes within this time after a fault of the cluster is attributed to that fault. */
-    private static final long FAULT_WINDOW_MILLIS = IDLE_TIMEOUT_MILLIS + 2000;
+    /** A connection that closes within its idle timeout plus this time after a fault of the cluster is attributed to that fault. */
+    private static final long FAULT_MARGIN_MILLIS = 2000;
 
     private final Connection<GatewayMessage> connection;
     private final Shard shard;
@@ -68,6 +68,10 @@ final class RobotSession {
     /** The delay that the robot has been told, which postpones the heartbeat. */
     private int acknowledgementDelayMillis;
 
+    /** The robot has been told that it may skip every second frame. */
+    private boolean periodDoubled;
+
+    private int tableIndex = SessionTable.NO_INDEX;
     private long sendTimeMillis;
     private long receiveTimeMillis;
     private boolean superseded;
@@ -93,6 +97,14 @@ final class RobotSession {
 
     FleetView.Placement getPlacement() {
         return placement;
+    }
+
+    int getTableIndex() {
+        return tableIndex;
+    }
+
+    void setTableIndex(int tableIndex) {
+        this.tableIndex = tableIndex;
     }
 
     EventLoop getEventLoop() {
@@ -153,15 +165,17 @@ final class RobotSession {
         sendTimeMillis = nowMillis;
         receiveTimeMillis = nowMillis;
         acknowledgementDelayMillis = 0;
+        periodDoubled = false;
+        shard.requestCheck(this);
         boolean demoted = !standby && hello.getStandby();
         if (standby && !hello.getStandby()) {
             // This Hello and the frames behind it may have waited in the socket during a pause that has just ended.
             pauseCutoffMillis = nowMillis - RobotLimits.SILENCE_TIMEOUT_MILLIS;
             standby = false;
-            shard.getServices().sessions().recordModeChange(this);
+            shard.recordModeChange(this);
         } else if (demoted) {
             standby = true;
-            shard.getServices().sessions().recordModeChange(this);
+            shard.recordModeChange(this);
             shard.getGrantIssuer().removeRequest(this);
             forwarder.close();
             forwarder = new ReportForwarder(this, shard, placement, hello.getBootId());
@@ -214,7 +228,7 @@ final class RobotSession {
                         : forwarder.isAcknowledgementPending())) {
             sendAcknowledgement(nowMillis, frame.getPing());
         } else {
-            sendOutdatedDirective();
+            sendDueDirective();
         }
     }
 
@@ -250,23 +264,26 @@ final class RobotSession {
         return update != null;
     }
 
-    /**
-     * Sends a heartbeat if TCP has no acknowledgement of the previous message yet. If that message is lost, the robot's kernel then
-     * reports the gap after one round trip. A lone packet is retransmitted only after a further 200 ms or more.
-     */
-    void sendLossProbe(long nowMillis) {
-        if (connection.hasUnacknowledgedData()) {
-            sendAcknowledgement(nowMillis);
-        }
+    boolean hasUnacknowledgedData() {
+        return connection.hasUnacknowledgedData();
     }
 
-    /** A changed directive shares a packet with the answer to the next frame, or with the next heartbeat. */
+    /** A changed directive waits for the next frame or heartbeat. */
     void checkDirective() {
         directiveOutdated = directives.isOutdated(shard.getView(), placement);
     }
 
     boolean isDirectiveOutdated() {
         return directiveOutdated;
+    }
+
+    /** A directive that only follows up a withdrawal waits for a later frame while the withdrawals of other robots are under way. */
+    void sendDueDirective() {
+        if (directiveOutdated
+                && (shard.getFanOut().isFollowUpDue(placement.robotId())
+                        || !directives.isFollowUp(shard.getView(), placement))) {
+            sendOutdatedDirective();
+        }
     }
 
     /** A directive that only starts a download waits for a later frame while too many robots have just started one. */
@@ -290,7 +307,7 @@ final class RobotSession {
         directiveOutdated = false;
         if (isOpen()) {
             DegradationReason reason = findDegradation(getEventLoop().getTimeMillis());
-            sentDegraded = canOtherGatewayHelp(reason);
+            recordSentDegradation(reason);
             if (update.hasDirective()) {
                 update.setRegion(shard.getRegion());
             }
@@ -303,6 +320,13 @@ final class RobotSession {
         }
     }
 
+    private void recordSentDegradation(DegradationReason reason) {
+        sentDegraded = canOtherGatewayHelp(reason);
+        if (sentDegraded) {
+            shard.requestCheck(this);
+        }
+    }
+
     private int getSearchDelayMillis() {
         return sentDegraded ? shard.getDialPacer().getSearchDelayMillis(placement.robotId()) : 0;
     }
@@ -312,17 +336,19 @@ final class RobotSession {
     }
 
     private void sendAcknowledgement(long nowMillis, int ping) {
-        sendOutdatedDirective();
+        sendDueDirective();
         DegradationReason reason = findDegradation(nowMillis);
-        sentDegraded = canOtherGatewayHelp(reason);
+        recordSentDegradation(reason);
         acknowledgementDelayMillis =
                 acceptsAcknowledgementDelay && !standby ? shard.getView().getAcknowledgementDelayMillis() : 0;
+        periodDoubled = acknowledgementDelayMillis > 0 && shard.getView().permitsDoublePeriod();
         Acknowledgement.Builder acknowledgement = forwarder
                 .drainAcknowledgement(nowMillis)
                 .setLeaseNonce(forwarder.getLease().takeRenewal(shard.getConfirmedRound()))
                 .setSessionMillis(decoder.getSessionMillis(nowMillis))
                 .setSummaryPeriodMillis(shard.getView().getSummaryPeriodMillis())
                 .setAcknowledgementDelayMillis(acknowledgementDelayMillis)
+                .setPermitsDoublePeriod(periodDoubled)
                 .setHealthySeconds((int) (getHealthyMillis(nowMillis) / 1000))
                 .setPing(ping)
                 .setDegradationReason(reason)
@@ -341,22 +367,35 @@ final class RobotSession {
         send(message);
     }
 
-    void checkTimers(long nowMillis, boolean servesAllSites, boolean nearConnectionLimit) {
+    void checkTimers(long nowMillis, boolean servesAllSites) {
         if (awaitedStamp != null && !shard.getView().isOlderThan(awaitedStamp)) {
             awaitedStamp = null;
             sendDirective();
         }
-        long idleMillis = nowMillis - receiveTimeMillis;
-        if (standby && idleMillis > EVICTION_TIMEOUT_MILLIS && nearConnectionLimit) {
-            send(GatewayMessage.newBuilder()
-                    .setRejection("the gateway's open-file limit leaves no socket for a standby connection")
-                    .build());
-            connection.close();
-        } else if (!standby && idleMillis > IDLE_TIMEOUT_MILLIS) {
+        if (nowMillis > getIdleDeadlineMillis()) {
             connection.close();
         } else if (isHeartbeatDue(nowMillis, servesAllSites)) {
             sendAcknowledgement(nowMillis);
         }
+    }
+
+    /** Returns the time before which {@link #checkTimers} does nothing, as long as the gateway serves all sites. */
+    long getNextCheckMillis() {
+        return sentDegraded || awaitedStamp != null
+                ? Long.MIN_VALUE
+                : Math.min(getIdleDeadlineMillis(), getHeartbeatTimeMillis());
+    }
+
+    /** Closes this session if it is an idle standby, and returns whether it does. */
+    boolean tryEvict(long nowMillis) {
+        if (!standby || nowMillis - receiveTimeMillis <= EVICTION_TIMEOUT_MILLIS || !isOpen()) {
+            return false;
+        }
+        send(GatewayMessage.newBuilder()
+                .setRejection("the gateway's open-file limit leaves no socket for a standby connection")
+                .build());
+        connection.close();
+        return true;
     }
 
     /** Closes this session because the robot has a newer one on this gateway. */
@@ -369,20 +408,32 @@ final class RobotSession {
         long nowMillis = getEventLoop().getTimeMillis();
         forwarder.close();
         if (!superseded) {
-            forwarder.forwardDisconnection(getHealthyMillis(nowMillis) < FAULT_WINDOW_MILLIS, nowMillis);
+            forwarder.forwardDisconnection(
+                    getHealthyMillis(nowMillis) < getIdleTimeoutMillis() + FAULT_MARGIN_MILLIS, nowMillis);
         }
     }
 
-    private boolean isHeartbeatDue(long nowMillis, boolean servesAllSites) {
-        long silenceMillis = nowMillis - sendTimeMillis;
+    private long getIdleTimeoutMillis() {
+        return IDLE_TIMEOUT_MILLIS + (periodDoubled ? RobotLimits.MAX_SUMMARY_PERIOD_MILLIS : 0);
+    }
+
+    private long getIdleDeadlineMillis() {
+        return standby ? Long.MAX_VALUE : receiveTimeMillis + getIdleTimeoutMillis();
+    }
+
+    private long getHeartbeatTimeMillis() {
         if (standby) {
-            return silenceMillis >= STANDBY_HEARTBEAT_MILLIS;
+            return sendTimeMillis + STANDBY_HEARTBEAT_MILLIS;
         }
-        if (!acknowledgesOnRequest) {
-            return silenceMillis >= HEARTBEAT_MILLIS;
-        }
-        boolean degraded = servesAllSites ? hasEarlierGeneration() : isDegraded(nowMillis);
-        return silenceMillis >= ON_REQUEST_HEARTBEAT_MILLIS + acknowledgementDelayMillis || sentDegraded != degraded;
+        return sendTimeMillis
+                + (acknowledgesOnRequest ? ON_REQUEST_HEARTBEAT_MILLIS + acknowledgementDelayMillis : HEARTBEAT_MILLIS);
+    }
+
+    private boolean isHeartbeatDue(long nowMillis, boolean servesAllSites) {
+        return nowMillis >= getHeartbeatTimeMillis()
+                || (!standby
+                        && acknowledgesOnRequest
+                        && sentDegraded != (servesAllSites ? hasEarlierGeneration() : isDegraded(nowMillis)));
     }
 
     /** Returns true after a pause of this gateway that made the robot close the connection. */

@@ -2,62 +2,38 @@ package dev.koru.gateway;
 
 import dev.koru.protocol.wire.ConfirmationResponse;
 import dev.koru.protocol.wire.RobotGauges;
-import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.PauseDetector;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** The sessions of one event loop. Views and confirmations arrive in the order in which the controllers sent them. */
 final class Shard {
     private static final Duration SCAN_PERIOD = Duration.ofMillis(250);
 
-    /**
-     * How many directives that revert nothing one thread of all gateways together sends at once. The others wait for their
-     * robots' next frames, which spreads them, and the downloads and grants that follow, over a second.
-     */
-    private static final int MAX_DIRECTIVE_BURST = 500;
-
-    /** Directives that revert nothing wait, so that they do not compete with a burst of withdrawals for queues and processors. */
-    private static final double CHANGE_DELAY_MILLIS_PER_WITHDRAWAL = 0.2;
-
-    private static final long MAX_CHANGE_DELAY_MILLIS = 400;
-
-    /** By then, the robots that are near have acknowledged a withdrawal, and need no loss probe. See journal/gateway-cpu.md. */
-    private static final long LOSS_PROBE_DELAY_MILLIS = 20;
-
     private final EventLoop eventLoop;
     private final GatewayServices services;
-    private final Set<RobotSession> sessions = new LinkedHashSet<>();
+    private final SessionTable sessions = new SessionTable();
+    private final int shardCount;
     private final GrantIssuer grantIssuer;
     private final PauseDetector pauseDetector;
-    private final DeadlineTimer remainingChangesTimer;
-    private final DeadlineTimer lossProbeTimer;
+    private final DirectiveFanOut fanOut;
     private final DialPacer dialPacer;
-
-    /** The sessions that have sent a withdrawal since the last loss probes. */
-    private final List<RobotSession> unprobedSessions = new ArrayList<>();
-
-    /** A copy of {@link #sessions}, or null after a change. The cache misses of a loop overlap only in an array. */
-    private RobotSession @Nullable [] sessionArray;
 
     private volatile FleetView view = FleetView.EMPTY;
     private String region = "";
     private long confirmedRound;
     private long majorityLossMillis;
 
-    Shard(EventLoop eventLoop, GatewayServices services) {
+    Shard(EventLoop eventLoop, GatewayServices services, int shardCount) {
+        this.shardCount = shardCount;
         this.eventLoop = eventLoop;
         this.services = services;
         this.grantIssuer = new GrantIssuer(eventLoop, services);
         this.pauseDetector = new PauseDetector(eventLoop);
-        this.remainingChangesTimer = new DeadlineTimer(eventLoop, this::sendRemainingChanges);
-        this.lossProbeTimer = new DeadlineTimer(eventLoop, this::sendLossProbes);
+        this.fanOut = new DirectiveFanOut(
+                eventLoop, this, sessions, services.metrics().fanOut());
         this.dialPacer = new DialPacer(eventLoop);
         this.majorityLossMillis = eventLoop.getTimeMillis();
         eventLoop.scheduleRepeating(SCAN_PERIOD, this::scanSessions);
@@ -101,10 +77,13 @@ final class Shard {
         return dialPacer;
     }
 
+    DirectiveFanOut getFanOut() {
+        return fanOut;
+    }
+
     void addSession(RobotSession session) {
         dialPacer.recordHandshake();
-        sessions.add(session);
-        sessionArray = null;
+        sessions.addSession(session);
         RobotSession previous = services.sessions().addSession(session);
         if (previous != null) {
             previous.getEventLoop().execute(previous::supersede);
@@ -112,79 +91,40 @@ final class Shard {
     }
 
     void removeSession(RobotSession session) {
-        sessions.remove(session);
-        sessionArray = null;
+        sessions.removeSession(session);
         grantIssuer.removeRequest(session);
         services.sessions().removeSession(session);
     }
 
-    private RobotSession[] getSessionArray() {
-        if (sessionArray == null) {
-            sessionArray = sessions.toArray(new RobotSession[0]);
-        }
-        return sessionArray;
+    /** Records that a standby session has become active, or the reverse. */
+    void recordModeChange(RobotSession session) {
+        sessions.recordModeChange(session);
+        services.sessions().recordModeChange(session);
+    }
+
+    /** Call it when {@link RobotSession#getNextCheckMillis} may have become earlier. */
+    void requestCheck(RobotSession session) {
+        sessions.requestCheck(session);
     }
 
     void applyView(FleetView next) {
         if (next.getGeneration() != view.getGeneration()) {
             // A restore from backup can reassign robot ids, and erase the cohort of a session that is still closing.
-            sessions.forEach(RobotSession::close);
-            sessions.forEach(grantIssuer::removeRequest);
-            sessions.clear();
-            sessionArray = null;
+            for (RobotSession session : List.copyOf(sessions.getSessions())) {
+                session.close();
+                grantIssuer.removeRequest(session);
+                sessions.removeSession(session);
+            }
         }
         boolean robotsChanged = !next.hasSameRobots(view);
         boolean directivesChanged = !next.hasSameDirectives(view);
         view = next;
         region = next.getAddresses().getRegion(services.nodeName());
         if (robotsChanged) {
-            sessions.forEach(RobotSession::refreshPlacement);
+            sessions.getSessions().forEach(RobotSession::refreshPlacement);
         }
         if (directivesChanged) {
-            sendChangedDirectives();
-        }
-    }
-
-    /** Each robot gets a withdrawal on both connections, so one lost packet or failed gateway delays no revert. */
-    private void sendChangedDirectives() {
-        long startNanos = eventLoop.getNanoTime();
-        int withdrawalCount = sendWithdrawals(false);
-        services.metrics().fanOut().record(eventLoop.getNanoTime() - startNanos, TimeUnit.NANOSECONDS);
-        withdrawalCount += sendWithdrawals(true);
-        if (withdrawalCount > 0 && !lossProbeTimer.isPending()) {
-            lossProbeTimer.setDelay(LOSS_PROBE_DELAY_MILLIS);
-        }
-        if (!remainingChangesTimer.isPending()) {
-            remainingChangesTimer.setDelay(
-                    Math.min(MAX_CHANGE_DELAY_MILLIS, (long) (CHANGE_DELAY_MILLIS_PER_WITHDRAWAL * withdrawalCount)));
-        }
-    }
-
-    private int sendWithdrawals(boolean standby) {
-        int withdrawalCount = 0;
-        for (RobotSession session : getSessionArray()) {
-            if (session.isStandby() == standby && session.sendWithdrawal()) {
-                withdrawalCount++;
-                unprobedSessions.add(session);
-            }
-        }
-        return withdrawalCount;
-    }
-
-    private void sendLossProbes() {
-        for (RobotSession session : unprobedSessions) {
-            session.sendLossProbe(eventLoop.getTimeMillis());
-        }
-        unprobedSessions.clear();
-    }
-
-    private void sendRemainingChanges() {
-        double remainingCount = view.getGatewayShare(MAX_DIRECTIVE_BURST);
-        for (RobotSession session : getSessionArray()) {
-            session.checkDirective();
-            if (session.isDirectiveOutdated() && remainingCount-- > 0) {
-                session.sendOutdatedDirective();
-            }
+            fanOut.sendChangedDirectives();
         }
     }
 
@@ -197,7 +137,7 @@ final class Shard {
     RobotGauges.Builder countRobots(Set<Integer> partitionIds) {
         GaugeWriter gauges = new GaugeWriter();
         long nowMillis = eventLoop.getTimeMillis();
-        sessions.forEach(session -> session.getCounters().addToGauges(gauges, partitionIds, nowMillis));
+        sessions.getSessions().forEach(session -> session.getCounters().addToGauges(gauges, partitionIds, nowMillis));
         return gauges.getGauges();
     }
 
@@ -207,13 +147,19 @@ final class Shard {
             majorityLossMillis = nowMillis;
             grantIssuer.refuseRequests();
         }
-        int activeCount = 0;
+        evictStandbys(nowMillis);
         boolean servesAllSites = services.health().servesAllSites(nowMillis);
-        boolean nearConnectionLimit = services.network().isNearConnectionLimit();
-        for (RobotSession session : getSessionArray()) {
-            session.checkTimers(nowMillis, servesAllSites, nearConnectionLimit);
-            activeCount += session.isStandby() ? 0 : 1;
+        sessions.checkDueSessions(
+                servesAllSites ? nowMillis : Long.MAX_VALUE, session -> session.checkTimers(nowMillis, servesAllSites));
+        dialPacer.setActiveCount(sessions.getActiveCount());
+    }
+
+    /** Closes only this shard's part of the excess, because each evicted robot dials another gateway. */
+    private void evictStandbys(long nowMillis) {
+        int remainingCount = (services.network().getExcessConnectionCount() + shardCount - 1) / shardCount;
+        List<RobotSession> candidates = sessions.getSessions();
+        for (int index = candidates.size() - 1; index >= 0 && remainingCount > 0; index--) {
+            remainingCount -= candidates.get(index).tryEvict(nowMillis) ? 1 : 0;
         }
-        dialPacer.setActiveCount(activeCount);
     }
 }

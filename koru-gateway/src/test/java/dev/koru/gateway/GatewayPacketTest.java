@@ -20,6 +20,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GatewayPacketTest {
     private final GatewayFixture fixture = new GatewayFixture();
@@ -187,6 +189,29 @@ class GatewayPacketTest {
 
         fixture.runForMillis(350);
         assertThat(accepting.getAcknowledgements()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6, false", "7, true"})
+    void largeFleetHasTheDoublePeriodAndALongerIdleTimeoutFromLevelSeven(int featureLevel, boolean expected) {
+        GatewayFixture.Robot accepting =
+                fixture.connectAgent("control", Hello.newBuilder().setAcceptsAcknowledgementDelay(true));
+        addRobots(RobotLimits.ACKNOWLEDGEMENT_DELAY_ROBOT_COUNT);
+        fixture.publishUpdate(
+                ViewUpdate.newBuilder().setSettings(ClusterSettings.newBuilder().setFeatureLevel(featureLevel)));
+        fixture.runForMillis(50);
+        List.of(robot, accepting)
+                .forEach(sender -> sender.sendFrame(ReportFrame.newBuilder().setAcknowledgementRequested(true)));
+
+        fixture.runForMillis(9000);
+        assertThat(robot.getAcknowledgements()).isNotEmpty().noneMatch(Acknowledgement::getPermitsDoublePeriod);
+        assertThat(robot.connection.isOpen()).isFalse();
+        assertThat(accepting.getAcknowledgements().get(0).getPermitsDoublePeriod())
+                .isEqualTo(expected);
+        assertThat(accepting.connection.isOpen()).isEqualTo(expected);
+
+        fixture.runForMillis(1500);
+        assertThat(accepting.connection.isOpen()).isFalse();
     }
 
     private List<GatewayFixture.Robot> connectStandbysBeyondTheBurst() {

@@ -46,7 +46,7 @@ class GatewayStandbyTest {
     @Test
     void isEvictedNearTheConnectionLimitUnlikeAnActiveConnection() {
         GatewayFixture.Robot control = fixture.connectRobot("control");
-        fixture.gatewayMachine.setNearConnectionLimit(true);
+        fixture.gatewayMachine.setExcessConnectionCount(100);
         fixture.runForMillis(1500);
 
         assertThat(robot.getRejections()).singleElement().asString().contains("open-file limit");
@@ -57,7 +57,7 @@ class GatewayStandbyTest {
     void isEvictedAlthoughItRequestsTheHealthOfADegradedGateway() {
         fixture.hasMajority = false;
         robot.sendEverySecond(1, 3);
-        fixture.gatewayMachine.setNearConnectionLimit(true);
+        fixture.gatewayMachine.setExcessConnectionCount(100);
         robot.sendEverySecond(4, 5);
 
         assertThat(robot.connection.isOpen()).isFalse();

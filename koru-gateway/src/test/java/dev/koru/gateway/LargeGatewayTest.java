@@ -17,6 +17,7 @@ import dev.koru.protocol.wire.Revocations;
 import dev.koru.protocol.wire.RobotMessage;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.protocol.wire.ViewUpdate;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -64,30 +65,78 @@ class LargeGatewayTest {
     }
 
     @Test
-    void orderReachesTheStandbyWithoutADelay() {
+    void orderReachesTheStandbyShortlyAfterTheActiveConnections() {
         fixture.sendFromController(ORDER);
-
         assertThat(robots).allMatch(robot -> robot.getLastUpdate().getRevertOrdersCount() == 1);
+        assertThat(standby.messages).isEmpty();
+
+        fixture.runForMillis(30);
+
         assertThat(standby.getLastUpdate().getRevertOrdersList()).containsExactly(ORDER);
     }
 
     @Test
-    void savedDirectiveWaitsUntilTheOrdersHaveBeenDelivered() {
+    void spreadsTheDirectivesThatOnlySettleAnOrder() {
+        sendSavedOrder(GatewayFixture.createAssignments(false));
+
+        runWithFrames(1);
+        assertThat(countSettledRobots()).isZero();
+        runWithFrames(1);
+        assertThat(countSettledRobots()).isBetween(robots.size() / 2L, robots.size() * 4 / 5L);
+        runWithFrames(1);
+        assertThat(countSettledRobots()).isEqualTo(robots.size());
+    }
+
+    @Test
+    void doesNotDeferTheSettlementOfARejectedOrder() {
+        sendSavedOrder(GatewayFixture.createAssignments(true));
+
+        runWithFrames(1);
+
+        assertThat(countSettledRobots()).isEqualTo(robots.size());
+    }
+
+    @Test
+    void doesNotDeferTheRevocationOfAnotherModel() {
+        Assignments.Builder assignments = GatewayFixture.createAssignments(false).toBuilder();
+        assignments.getStatesBuilder(0).addRevokedDigests(NEXT_MODEL.getDigest());
+        sendSavedOrder(assignments.build());
+
+        runWithFrames(1);
+
+        assertThat(countSettledRobots()).isEqualTo(robots.size());
+    }
+
+    @Test
+    void sendsLossProbesOnlyOnceFewOrdersAreUnacknowledged() {
+        fixture.simulation.getNetwork().partition(List.of("gateway"), List.of("robot-1"));
+        IntStream.range(2, ROBOT_COUNT)
+                .forEach(index -> fixture.simulation.getNetwork().setLatency("robot-" + index, Duration.ofMillis(100)));
+        robots.forEach(robot -> robot.messages.clear());
+
         fixture.sendFromController(ORDER);
-        fixture.publishUpdate(ViewUpdate.newBuilder()
-                .setAssignments(GatewayFixture.createAssignments(false))
-                .setRevocations(Revocations.newBuilder().addSettledOrderIds(ORDER.getOrderId())));
-        fixture.runForMillis(5);
-        GatewayFixture.Robot robot = robots.get(0);
-        robot.sendFrame(GatewayFixture.Robot.createFrame(1));
-        fixture.runForMillis(10);
-        assertThat(robot.getLastUpdate().getSettledOrderIdsList()).isEmpty();
-
         fixture.runForMillis(150);
+        fixture.simulation.getNetwork().heal();
+        fixture.runForMillis(300);
 
-        assertThat(List.of(robot, standby))
-                .allSatisfy(receiver -> assertThat(receiver.getLastUpdate().getSettledOrderIdsList())
-                        .containsExactly(ORDER.getOrderId()));
+        assertThat(robots.get(0).getAcknowledgements()).hasSize(1);
+        assertThat(robots.stream().filter(robot -> robot.messages.size() > 1).count())
+                .isLessThanOrEqualTo(2L * LossProber.MAX_PROBE_COUNT);
+    }
+
+    @Test
+    void evictsOnlyTheExcessOfStandbys() {
+        robots.forEach(robot -> robot.connection.send(RobotMessage.newBuilder()
+                .setHello(Hello.newBuilder().setBootId(5).setStandby(true))
+                .build()));
+        fixture.runForMillis(1500);
+
+        fixture.gatewayMachine.setExcessConnectionCount(10);
+        fixture.runForMillis(250);
+        fixture.gatewayMachine.setExcessConnectionCount(0);
+        fixture.runForMillis(1000);
+
+        assertThat(robots).filteredOn(robot -> !robot.connection.isOpen()).hasSize(10);
     }
 
     @Test
@@ -160,6 +209,20 @@ class LargeGatewayTest {
                         .filter(robot -> robot.messages.stream().anyMatch(GatewayMessage::hasGrant))
                         .count())
                 .isBetween(expectedCount - 1L, expectedCount + 5L);
+    }
+
+    private void sendSavedOrder(Assignments assignments) {
+        fixture.sendFromController(ORDER);
+        fixture.publishUpdate(ViewUpdate.newBuilder()
+                .setAssignments(assignments)
+                .setRevocations(Revocations.newBuilder().addSettledOrderIds(ORDER.getOrderId())));
+        fixture.runForMillis(250);
+    }
+
+    private long countSettledRobots() {
+        return robots.stream()
+                .filter(robot -> robot.getLastUpdate().getSettledOrderIdsList().contains(ORDER.getOrderId()))
+                .count();
     }
 
     private void publishDesiredState(Consumer<DesiredState.Builder> change) {

@@ -129,8 +129,8 @@ final class NettyNetwork implements TlsNetwork {
     }
 
     @Override
-    public boolean isNearConnectionLimit() {
-        return robotSocketCount.get() > SocketAcceptor.MAX_SOCKET_COUNT / 10 * 9;
+    public int getExcessConnectionCount() {
+        return (int) Math.max(0, robotSocketCount.get() - SocketAcceptor.MAX_SOCKET_COUNT / 10 * 9);
     }
 
     /** A host can set a variable for other programs, such as the URL of a SOCKS proxy. That must not cut the robot off. */

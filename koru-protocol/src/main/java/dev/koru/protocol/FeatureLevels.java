@@ -110,6 +110,11 @@ public final class FeatureLevels {
         return getCommittedLevel(settings) >= SEVENTH;
     }
 
+    /** An earlier partition counts a summary of 4 s as a backlog. */
+    public static boolean supportsDoublePeriod(ClusterSettings settings) {
+        return getCommittedLevel(settings) >= SEVENTH;
+    }
+
     /** Returns whether summaries carry the counts of their activations, which gateways also send straight to the controllers. */
     public static boolean supportsActivationCounts(ClusterSettings settings) {
         return getCommittedLevel(settings) >= SEVENTH;

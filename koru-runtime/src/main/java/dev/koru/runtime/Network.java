@@ -6,10 +6,11 @@ import java.util.function.Function;
 
 /** Opens mutually authenticated connections under one identity. Thread-safe. */
 public interface Network {
-    /** Returns true if the listeners will soon refuse robots for lack of file descriptors. */
-    default boolean isNearConnectionLimit() {
-        return false;
+    /** Returns how many connections of robots must close, so that the listeners keep enough file descriptors for new ones. */
+    default int getExcessConnectionCount() {
+        return 0;
     }
+
     /**
      * Accepts connections to {@code service} and distributes them over {@code eventLoops}. {@code acceptor} runs on the
      * connection's event loop after the peer is authenticated, and {@link ConnectionListener#onOpen} follows. Blocks

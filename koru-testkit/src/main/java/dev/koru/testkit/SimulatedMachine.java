@@ -15,7 +15,7 @@ public final class SimulatedMachine {
     private @Nullable SimulatedProcess process;
     private double clockRate = 1;
     private OptionalLong clockOriginNanos = OptionalLong.empty();
-    private boolean nearConnectionLimit;
+    private int excessConnectionCount;
     private Duration wallClockOffset = Duration.ZERO;
     private Predicate<String> hungWorkerFilter = workerName -> false;
     private Duration workerDelay = Duration.ofMillis(1);
@@ -108,12 +108,12 @@ public final class SimulatedMachine {
         haltHandler = handler;
     }
 
-    public void setNearConnectionLimit(boolean nearConnectionLimit) {
-        this.nearConnectionLimit = nearConnectionLimit;
+    public void setExcessConnectionCount(int excessConnectionCount) {
+        this.excessConnectionCount = excessConnectionCount;
     }
 
-    boolean isNearConnectionLimit() {
-        return nearConnectionLimit;
+    int getExcessConnectionCount() {
+        return excessConnectionCount;
     }
 
     Duration getWallClockOffset() {

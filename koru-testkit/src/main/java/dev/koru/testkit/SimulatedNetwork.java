@@ -103,8 +103,8 @@ public final class SimulatedNetwork {
     Network createInterface(SimulatedMachine machine, SimulatedProcess process) {
         return new Network() {
             @Override
-            public boolean isNearConnectionLimit() {
-                return machine.isNearConnectionLimit();
+            public int getExcessConnectionCount() {
+                return machine.getExcessConnectionCount();
             }
 
             @Override

@@ -2,6 +2,7 @@ package dev.koru.agent.report;
 
 import dev.koru.agent.storage.AgentState;
 import dev.koru.protocol.report.ActivationLimits;
+import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.ActivationLog;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.runtime.DeadlineTimer;
@@ -25,7 +26,7 @@ public final class ActivationRecorder {
     private static final long UNSENT = Long.MAX_VALUE;
 
     /** The last summary that is known to be stored. {@code endMillis} is on the agent's clock. */
-    private record Contact(long bootId, long summarySequence, long endMillis) {}
+    private record Contact(long bootId, long summarySequence, long endMillis, int periodMillis) {}
 
     private static final class Period {
         final String component;
@@ -66,6 +67,7 @@ public final class ActivationRecorder {
     private int cohortNumber;
     private long saveMillis;
     private long contactTimeoutMillis = SAVE_PERIOD_MILLIS;
+    private int framePeriodMillis;
     private boolean saved;
     private boolean supported;
 
@@ -96,7 +98,10 @@ public final class ActivationRecorder {
                 period.earlierContact = last;
             } else if (stored.hasContact()) {
                 contact = new Contact(
-                        last.getBootId(), last.getSummarySequence(), period.startMillis - last.getDelayMillis());
+                        last.getBootId(),
+                        last.getSummarySequence(),
+                        period.startMillis - last.getDelayMillis(),
+                        last.getPeriodMillis());
             }
             periods.add(period);
         }
@@ -107,9 +112,11 @@ public final class ActivationRecorder {
         supported = true;
     }
 
-    /** Declares that acknowledgements are {@code delayMillis} further apart than usual. */
-    void setAcknowledgementDelay(int delayMillis) {
-        contactTimeoutMillis = SAVE_PERIOD_MILLIS + delayMillis;
+    /** Declares the usual time between two summaries, and that acknowledgements are {@code delayMillis} further apart than usual. */
+    void setFramePeriod(int periodMillis, int delayMillis) {
+        framePeriodMillis = periodMillis;
+        contactTimeoutMillis =
+                SAVE_PERIOD_MILLIS + delayMillis + Math.max(0, periodMillis - RobotLimits.MAX_SUMMARY_PERIOD_MILLIS);
     }
 
     public void setCohort(int newCohortNumber) {
@@ -163,7 +170,7 @@ public final class ActivationRecorder {
     }
 
     void onSummaryStored(long sequence, long endMillis) {
-        contact = new Contact(bootId, sequence, endMillis);
+        contact = new Contact(bootId, sequence, endMillis, framePeriodMillis);
         // Until the cluster reads the log, it takes the reports as evidence.
         if (periods.removeIf(period ->
                         !supported || period.deliverySequence <= sequence || (period.continued && period.open))
@@ -228,6 +235,7 @@ public final class ActivationRecorder {
                 entry.getContactBuilder()
                         .setBootId(contact.bootId())
                         .setSummarySequence(contact.summarySequence())
+                        .setPeriodMillis(contact.periodMillis())
                         .setDelayMillis(period.startMillis - contact.endMillis());
             }
         }

@@ -102,6 +102,7 @@ public final class FrameSender {
 
     private long acknowledgementDueMillis = Long.MIN_VALUE;
     private int acknowledgementDelayMillis;
+    private boolean doublePeriodPermitted;
     private FrameEncoder encoder = new FrameEncoder(0);
     private RobotStatus installation = RobotStatus.getDefaultInstance();
     private int summaryPeriodMillis = RobotLimits.SUMMARY_PERIOD_MILLIS;
@@ -151,6 +152,7 @@ public final class FrameSender {
         statusSent = false;
         pingAnswered = false;
         acknowledgementDelayMillis = 0;
+        doublePeriodPermitted = false;
         activations.onConnected();
         long nowMillis = eventLoop.getTimeMillis();
         encoder = new FrameEncoder(nowMillis);
@@ -206,10 +208,11 @@ public final class FrameSender {
         lastContactMillis = eventLoop.getTimeMillis();
         encoder.onAcknowledgement(acknowledgement, lastContactMillis);
         acknowledgementDelayMillis = RobotLimits.getAcknowledgementDelayMillis(acknowledgement);
-        activations.setAcknowledgementDelay(acknowledgementDelayMillis);
         summaryPeriodMillis = Math.max(
                 RobotLimits.SUMMARY_PERIOD_MILLIS,
                 Math.min(RobotLimits.MAX_SUMMARY_PERIOD_MILLIS, acknowledgement.getSummaryPeriodMillis()));
+        doublePeriodPermitted = acknowledgement.getPermitsDoublePeriod();
+        activations.setFramePeriod(getFramePeriodMillis(), acknowledgementDelayMillis);
         flush();
     }
 
@@ -275,6 +278,21 @@ public final class FrameSender {
 
     int getSummaryPeriodMillis() {
         return pacer.isSaturated() ? RobotLimits.MAX_SUMMARY_PERIOD_MILLIS : summaryPeriodMillis;
+    }
+
+    /** A block that waits for its budget needs the sample of the next frame. */
+    boolean permitsDoublePeriod() {
+        return doublePeriodPermitted && !pacer.isLimited();
+    }
+
+    /** Returns whether the next frame has more than reports. */
+    boolean hasUnsentChanges() {
+        return !statusSent || sentSummaryCount < summaries.size() || holds.hasUnsentHolds();
+    }
+
+    /** Returns the longest time between the frames of a robot that reports. */
+    private int getFramePeriodMillis() {
+        return permitsDoublePeriod() ? 2 * getSummaryPeriodMillis() : getSummaryPeriodMillis();
     }
 
     void assignFirstSite(SpoolBlock.Site site) {
@@ -367,7 +385,7 @@ public final class FrameSender {
     }
 
     private long getHeartbeatTimeMillis() {
-        return toSendTime(lastNonce) + getSummaryPeriodMillis() + HEARTBEAT_MARGIN_MILLIS;
+        return toSendTime(lastNonce) + getFramePeriodMillis() + HEARTBEAT_MARGIN_MILLIS;
     }
 
     private long toSendTime(long leaseNonce) {

@@ -27,6 +27,10 @@ final class HoldQueue {
         unsentHolds.addAll(named);
     }
 
+    boolean hasUnsentHolds() {
+        return !unsentHolds.isEmpty();
+    }
+
     void restartSending() {
         unsentHolds.clear();
         holdsByComponent.values().forEach(unsentHolds::addAll);

@@ -20,7 +20,8 @@ import java.util.random.RandomGenerator;
 /**
  * Folds reports into summaries and blocks. A summary closes when it covers the summary period, when the model or the cohort
  * changes, and at once when a metric has its first event for 10 s, or for its debounce time down to 1 s: a rare event is evidence that should not wait, while
- * a storm adds few summaries in 10 s. Confined to the agent's event loop.
+ * a storm adds few summaries in 10 s. If the gateway permits it, every second period in which nothing happens ends only the
+ * block, and its summary continues. Confined to the agent's event loop.
  */
 public final class ReportCollector {
     private static final int QUIET_PERIOD_MILLIS = 10_000;
@@ -55,6 +56,13 @@ public final class ReportCollector {
     private boolean summaryOpen;
     private boolean nextReportUrgent;
     private int unsentIntervalMillis;
+    private boolean working;
+
+    /** Since the last frame, a report has had an event, or the model or the working state has changed. */
+    private boolean changed;
+
+    /** Alternates whatever happens, so that a change of the whole fleet does not synchronize its frames. */
+    private boolean inFirstPeriod;
 
     public ReportCollector(
             EventLoop eventLoop, RandomGenerator random, long bootId, ReportSpool spool, FrameSender sender) {
@@ -89,11 +97,13 @@ public final class ReportCollector {
         foldReport(remainder);
         unsentIntervalMillis += report.intervalMillis();
         boolean nextReportOverflows = unsentIntervalMillis + report.intervalMillis() > sender.getSummaryPeriodMillis();
+        changed |= report.hasEvents() || report.working() != working;
+        working = report.working();
         if (recordEvents(report)) {
             sender.requestAcknowledgement();
             closeSummary();
         } else if (nextReportOverflows) {
-            closeSummary();
+            endPeriod(report.intervalMillis());
         } else if (nextReportUrgent) {
             queueSummary();
             sender.flush();
@@ -194,14 +204,34 @@ public final class ReportCollector {
     public void closeSummary() {
         closeTimer.cancel();
         unsentIntervalMillis = 0;
+        changed = false;
+        inFirstPeriod = true;
         queueSummary();
         sender.flush();
+    }
+
+    private void endPeriod(int reportIntervalMillis) {
+        if (!sender.permitsDoublePeriod()) {
+            closeSummary();
+        } else if (!inFirstPeriod || unsentIntervalMillis > sender.getSummaryPeriodMillis()) {
+            sender.requestAcknowledgement();
+            closeSummary();
+        } else if (changed || !fullSummaries.isEmpty() || sender.hasUnsentChanges()) {
+            closeSummary();
+            inFirstPeriod = false;
+        } else {
+            sealBlock();
+            unsentIntervalMillis = 0;
+            inFirstPeriod = false;
+            closeTimer.setDelay(sender.getSummaryPeriodMillis() + reportIntervalMillis);
+        }
     }
 
     private void setSource(ReportSource newSource) {
         if (!newSource.equals(source)) {
             queueSummary();
             source = newSource;
+            changed = true;
         }
     }
 

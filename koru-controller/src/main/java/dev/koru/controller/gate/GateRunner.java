@@ -16,6 +16,7 @@ import dev.koru.controller.state.Rollouts;
 import dev.koru.count.ComponentCounts;
 import dev.koru.count.proto.CountUpdate;
 import dev.koru.gate.state.ConcurrentRollouts;
+import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.CounterBatch;
 import dev.koru.protocol.wire.CounterReceipt;
 import dev.koru.protocol.wire.NodeHeartbeat;
@@ -204,6 +205,11 @@ public final class GateRunner {
         applyCorrection(inputs.clock().synchronizeTime(rollouts));
         adoptedState = state;
         counterReceiver.setState(state);
+        boolean periodDoubled = RobotLimits.permitsDoublePeriod(
+                state.getInventory().getTable().getRobotNamesCount(), state.getSettings());
+        inputs.counts()
+                .forEach(
+                        counts -> counts.setUnreportedMillis(periodDoubled ? RobotLimits.DOUBLE_PERIOD_MILLIS / 2 : 0));
         for (RolloutRecord rollout : rollouts) {
             RolloutDriver driver = drivers.get(rollout.getId());
             stageAdopted |= driver == null || driver.getStageIndex() != rollout.getStageIndex();

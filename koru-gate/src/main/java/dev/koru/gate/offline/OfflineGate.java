@@ -98,6 +98,7 @@ public final class OfflineGate {
             summaries.setSharedPostingDelay(false);
             summaries.setDeferredSilence(true);
             summaries.setLateCounting(true);
+            summaries.setDoublePeriodSupport(true);
             summaries.advanceWatermark(counts.getTimeMillis());
             summaries.configure(countedCohorts, metrics);
             summaries.importHistory(importedHistory);

@@ -1,13 +1,14 @@
 package dev.koru.ingest.state;
 
 import dev.koru.protocol.Components;
+import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.ActivationLog;
 import dev.koru.protocol.wire.RobotStatus;
 import java.util.Optional;
 
 /** Adds what an agent has recorded of its models to the timelines of its components. */
 final class ActivationTimelines {
-    /** The summaries that can have been stored without an acknowledgement when a robot lost contact. They are about a second apart. */
+    /** The summaries that can have been stored without an acknowledgement when a robot lost contact. */
     private static final int MAX_UNACKNOWLEDGED_COUNT = 5;
 
     private ActivationTimelines() {}
@@ -47,8 +48,13 @@ final class ActivationTimelines {
                 long laterCount = contact.orElseThrow().summarySequence()
                         - period.getContact().getSummarySequence();
                 if (laterCount >= 0 && laterCount <= MAX_UNACKNOWLEDGED_COUNT) {
+                    long periodMillis = Math.max(
+                            RobotLimits.SUMMARY_PERIOD_MILLIS,
+                            Math.min(
+                                    RobotLimits.DOUBLE_PERIOD_MILLIS,
+                                    period.getContact().getPeriodMillis()));
                     long startEpochMillis = contactEpochMillis.get()
-                            - 1000 * laterCount
+                            - periodMillis * laterCount
                             + period.getContact().getDelayMillis();
                     firstSeconds = Math.floorDiv(startEpochMillis, 1000);
                     lastSeconds = Math.floorDiv(startEpochMillis + period.getDurationMillis(), 1000);

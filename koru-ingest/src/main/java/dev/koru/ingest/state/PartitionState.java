@@ -218,6 +218,10 @@ final class PartitionState {
         return featureLevel >= FeatureLevels.SEVENTH;
     }
 
+    boolean supportsDoublePeriod() {
+        return featureLevel >= FeatureLevels.SEVENTH;
+    }
+
     /** Returns whether blocks extend an {@link OpenReportPeriod}, instead of rewriting their robot's timeline. */
     boolean supportsOpenReportPeriods() {
         return featureLevel >= FeatureLevels.SEVENTH;

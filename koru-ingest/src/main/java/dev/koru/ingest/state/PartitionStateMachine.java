@@ -142,6 +142,7 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
         state.term = position.term();
         state.components.forEachCounter(counter -> {
             counter.setLateCounting(state.supportsLateCounts());
+            counter.setDoublePeriodSupport(state.supportsDoublePeriod());
             counter.advanceTime(clockMillis);
         });
         if (state.gateways.removeSilentGateways(clockMillis) || stalled) {

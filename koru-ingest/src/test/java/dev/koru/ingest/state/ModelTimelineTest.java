@@ -378,7 +378,25 @@ class ModelTimelineTest {
         assertThat(listChanges()).endsWith(tuple(100L, CANDIDATE), tuple(250L, GOOD));
     }
 
-    /** The same with a step forward and an agent of release 9eedafde, which keeps no activation log. */
+    @ParameterizedTest
+    @ValueSource(ints = {2000, 4000})
+    void changeWithoutAConnectionIsDatedByTheRobotsSummaryPeriod(int periodMillis) {
+        sendCanaryStatus(100, false);
+        partition.clockMillis = 400_000;
+        // The last acknowledged summary ended one period before second 100.
+        ActivationLog.Contact.Builder contact = ActivationLog.Contact.newBuilder()
+                .setBootId(TestFleet.BOOT_ID)
+                .setSummarySequence(statusSequence - 1)
+                .setPeriodMillis(periodMillis);
+
+        sendLogOfNextBoot(
+                createPeriod(CANDIDATE, 0, 150).setContact(contact.setDelayMillis(periodMillis)),
+                createPeriod(GOOD, 150, 170).setContact(contact.setDelayMillis(150_000 + periodMillis)));
+
+        assertThat(listChanges()).endsWith(tuple(100L, CANDIDATE), tuple(250L, GOOD));
+    }
+
+    /** A step forward of the wall clock, with an agent of release 9eedafde, which keeps no activation log. */
     @Test
     @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void changeWithoutAConnectionKeepsItsTimeWithoutAnActivationLog() {

@@ -1,7 +1,9 @@
 package dev.koru.protocol.report;
 
 import dev.koru.protocol.Components;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.Acknowledgement;
+import dev.koru.protocol.wire.ClusterSettings;
 import dev.koru.protocol.wire.ReportBlock;
 
 /** What one robot may send. The gateway closes a connection that exceeds a limit. */
@@ -46,7 +48,10 @@ public final class RobotLimits {
     /** A frame's answer must arrive well within {@link #SILENCE_TIMEOUT_MILLIS} of the previous one. */
     public static final int MAX_SUMMARY_PERIOD_MILLIS = 2000;
 
-    /** From this size of the inventory on, gateways permit {@link #MAX_ACKNOWLEDGEMENT_DELAY_MILLIS}. */
+    /** The time that a summary covers if nothing happens in it, and the gateway permits that. */
+    public static final int DOUBLE_PERIOD_MILLIS = 2 * MAX_SUMMARY_PERIOD_MILLIS;
+
+    /** From this size of the inventory on, gateways permit {@link #MAX_ACKNOWLEDGEMENT_DELAY_MILLIS} and {@link #DOUBLE_PERIOD_MILLIS}. */
     public static final int ACKNOWLEDGEMENT_DELAY_ROBOT_COUNT = 250_000;
 
     /** The most that a gateway can add to the 2 s between two acknowledgements. */
@@ -62,6 +67,11 @@ public final class RobotLimits {
     /** Returns the delay that {@code acknowledgement} permits, within its limits. */
     public static int getAcknowledgementDelayMillis(Acknowledgement acknowledgement) {
         return Math.max(0, Math.min(MAX_ACKNOWLEDGEMENT_DELAY_MILLIS, acknowledgement.getAcknowledgementDelayMillis()));
+    }
+
+    /** The double period halves the frames of a large fleet. See journal/summary-period.md. */
+    public static boolean permitsDoublePeriod(int robotCount, ClusterSettings settings) {
+        return robotCount >= ACKNOWLEDGEMENT_DELAY_ROBOT_COUNT && FeatureLevels.supportsDoublePeriod(settings);
     }
 
     public static int getBlockCost(ReportBlock block) {

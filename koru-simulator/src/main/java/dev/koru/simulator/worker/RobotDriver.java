@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.koru.protocol.Components;
 import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.report.RobotLimits;
 import dev.koru.runtime.EventLoop;
 import dev.koru.simulator.fleet.SiteSimulation;
 import dev.koru.simulator.robot.RobotHost;
@@ -23,8 +24,8 @@ import java.util.function.BooleanSupplier;
  * and schedule their effect on the robot. Confined to the shard's event loop.
  */
 final class RobotDriver implements RobotHost {
-    /** The agent needs up to a second to move its last reports to the spool. */
-    private static final Duration SPOOL_DELAY = Duration.ofMillis(1_500);
+    /** The agent needs up to a summary period to move its last reports to the spool. */
+    private static final Duration SPOOL_DELAY = Duration.ofMillis(RobotLimits.MAX_SUMMARY_PERIOD_MILLIS + 500);
 
     private static final Duration AGENT_RESTART_TIME = Duration.ofSeconds(1);
     private static final Duration REBOOT_TIME = Duration.ofSeconds(5);
