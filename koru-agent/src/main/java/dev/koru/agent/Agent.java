@@ -1,5 +1,7 @@
 package dev.koru.agent;
 
+import dev.koru.agent.report.ActivationRecorder;
+import org.jspecify.annotations.Nullable;
 import dev.koru.agent.fencing.HoldResult;
 import dev.koru.agent.fencing.ModelSupervisor;
 import dev.koru.agent.link.GatewayLink;
@@ -49,15 +51,23 @@ public final class Agent {
     private static final long STATUS_PERIOD_MILLIS = 5000;
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(1);
 
+    /** The source of a report in each component, by its wire name, and their combination. */
+    private record Sources(Map<String, ReportSource> byComponent, ReportSource combined) {}
+
     private final EventLoop eventLoop;
     private final long bootId;
     private final GatewayLink link;
     private final ReportSpool spool;
     private final FrameSender sender;
+    private final ActivationRecorder activations;
     private final ReportCollector collector;
     private final ComponentSet components;
     private final SiteLinks siteLinks;
     private final GatewaySource gateways;
+
+    /** Those of the running models, or null after a change. Collecting them would load every component into the CPU cache. */
+    private @Nullable Sources runningSources;
+
     private LongConsumer saveListener = sequence -> {};
     private long statusRefreshMillis = Long.MIN_VALUE;
 
@@ -82,12 +92,13 @@ public final class Agent {
         spool = new ReportSpool(
                 ports.storage(), config.spoolCapacityBytes(), sequence -> saveListener.accept(sequence));
         sender = new FrameSender(eventLoop, random, spool, link::sendFrame);
+        activations = sender.getActivations();
         collector = new ReportCollector(eventLoop, random, bootId, spool, sender);
         components = new ComponentSet(eventLoop, random, config, ports, new ComponentListener());
         sender.setFailureListener(bootId, components.getMainSupervisor()::recordUndeliveredSignals);
         ModelSupervisor main = components.getMainSupervisor();
-        sender.getActivations().start(bootId, main.getState(), main::recordActivationLog);
-        collector.setModel(getRunningSource(), false);
+        activations.start(bootId, main.getState(), main::recordActivationLog);
+        collector.setModel(getRunningSources().combined(), false);
         applyDirective();
     }
 
@@ -132,7 +143,7 @@ public final class Agent {
 
     /** Records a report that ends now, under the running model. Reports are numbered from 1 in submission order. */
     public void submitReport(HealthReport report) {
-        addReport(report, eventLoop.getTimeMillis(), (name, attributor) -> attributor.getRunningSource());
+        addReport(report, eventLoop.getTimeMillis(), getRunningSources());
     }
 
     /** Records a report whose {@code context} holds for every component. */
@@ -146,7 +157,7 @@ public final class Agent {
      * @param contexts takes a component's wire name
      */
     public void submitReport(HealthReport report, long endMillis, Function<String, ReportContext> contexts) {
-        addReport(report, endMillis, (name, attributor) -> attributor.findSource(report, contexts.apply(name)));
+        addReport(report, endMillis, collectSources((name, attributor) -> attributor.findSource(report, contexts.apply(name))));
     }
 
     /** See {@link ModelSupervisor#placeHold}. The caller has verified the origin of {@code request}. */
@@ -254,21 +265,20 @@ public final class Agent {
         return spool.getReportCount();
     }
 
-    private void addReport(
-            HealthReport report, long endMillis, BiFunction<String, ReportAttributor, ReportSource> findSource) {
-        Map<String, ReportSource> sources = components.collectSources(findSource);
-        collector.addReport(report, endMillis, ReportSource.combine(sources));
-        sender.getActivations()
-                .onReport(() -> components.getComponents().stream().anyMatch(Component::runsCandidate));
+    private void addReport(HealthReport report, long endMillis, Sources sources) {
+        collector.addReport(report, endMillis, sources.combined());
+        if (activations.isSaveDue(endMillis) && components.getComponents().stream().anyMatch(Component::runsCandidate)) {
+            activations.saveRunningModels();
+        }
         siteLinks.addReport(
                 report,
                 endMillis,
-                () -> sources.values().stream()
+                () -> sources.byComponent().values().stream()
                         .filter(source -> !source.attribution().getAmbiguous())
                         .map(ReportSource::modelId)
                         .toList());
         if (report.hasEvents()) {
-            evaluateGuards(report, endMillis, sources);
+            evaluateGuards(report, endMillis, sources.byComponent());
         }
     }
 
@@ -284,8 +294,16 @@ public final class Agent {
         });
     }
 
-    private ReportSource getRunningSource() {
-        return ReportSource.combine(components.collectSources((name, attributor) -> attributor.getRunningSource()));
+    private Sources getRunningSources() {
+        if (runningSources == null) {
+            runningSources = collectSources((name, attributor) -> attributor.getRunningSource());
+        }
+        return runningSources;
+    }
+
+    private Sources collectSources(BiFunction<String, ReportAttributor, ReportSource> findSource) {
+        Map<String, ReportSource> byComponent = components.collectSources(findSource);
+        return new Sources(byComponent, ReportSource.combine(byComponent));
     }
 
     private void forEachSupervisor(Consumer<ModelSupervisor> action) {
@@ -293,10 +311,11 @@ public final class Agent {
     }
 
     private void applyDirective() {
+        runningSources = null;
         AgentState state = components.getMainSupervisor().getState();
         if (state.hasSiteId()) {
             collector.setSite(new SpoolBlock.Site(state.getSiteId(), state.getSiteName(), state.getCohortId() + 1));
-            sender.getActivations().setCohort(state.getCohortId() + 1);
+            activations.setCohort(state.getCohortId() + 1);
         }
         // A directive can register a component without changing its status.
         sender.setStatus(components.createPublishedStatus());
@@ -329,7 +348,7 @@ public final class Agent {
         @Override
         public void onDirectiveUpdate(DirectiveUpdate update) {
             if (update.getCapabilitiesList().contains(Capability.CAPABILITY_ACTIVATIONS)) {
-                sender.getActivations().markSupported();
+                activations.markSupported();
             }
             components.onDirectiveUpdate(update);
             applyDirective();
@@ -422,18 +441,19 @@ public final class Agent {
 
         @Override
         public void onModelChanged(boolean granted) {
-            collector.setModel(getRunningSource(), granted);
+            runningSources = null;
+            collector.setModel(getRunningSources().combined(), granted);
         }
 
         @Override
         public void onModelRunning(String component, long modelId) {
             // The cluster may have registered the component during an outage. A partition ignores unknown ones.
-            sender.getActivations().setRunningModel(component, modelId);
+            activations.setRunningModel(component, modelId);
         }
 
         @Override
         public void onRegistered(String component) {
-            sender.getActivations().addUnreportedTime(component);
+            activations.addUnreportedTime(component);
         }
 
         @Override

@@ -119,6 +119,11 @@ final class Component {
                 .toList();
     }
 
+    boolean hasOrder(DirectiveUpdate update) {
+        return update.getRevertOrdersList().stream()
+                .anyMatch(order -> order.getComponent().equals(name));
+    }
+
     void prepareUpdate(DirectiveUpdate update) {
         supervisor.prepareUpdate(projectUpdate(update));
     }

@@ -127,7 +127,11 @@ final class ComponentSet {
         }
         update.getRevertOrdersList().forEach(order -> registerComponent(order.getComponent()));
         prepareUpdate(update);
-        getComponents().forEach(component -> component.onDirectiveUpdate(update));
+        for (Component component : getComponents()) {
+            if (update.hasDirective() || component.hasOrder(update)) {
+                component.onDirectiveUpdate(update);
+            }
+        }
     }
 
     void onGrant(Grant grant) {

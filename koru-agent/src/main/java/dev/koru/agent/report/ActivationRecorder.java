@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -128,7 +127,7 @@ public final class ActivationRecorder {
         if (Long.valueOf(modelId).equals(runningModelIds.get(component))) {
             return;
         }
-        if (lacksContact()) {
+        if (lacksContact(eventLoop.getTimeMillis())) {
             addUnreportedTime(component);
         }
         Period previous = findOpenPeriod(component);
@@ -139,21 +138,22 @@ public final class ActivationRecorder {
         }
         runningModelIds.put(component, modelId);
         addPeriod(component, modelId, eventLoop.getTimeMillis());
-        if (lacksContact()) {
+        if (lacksContact(eventLoop.getTimeMillis())) {
             savePeriods();
         } else if (!saveTimer.isPending()) {
             saveTimer.setDelay(contactTimeoutMillis);
         }
     }
 
-    /** Call it for each report. A candidate ends with its agent, so without contact its last sign of running is saved. */
-    public void onReport(BooleanSupplier runsCandidate) {
-        if (lacksContact()
-                && eventLoop.getTimeMillis() - saveMillis >= SAVE_PERIOD_MILLIS
-                && runsCandidate.getAsBoolean()) {
-            runningModelIds.keySet().forEach(this::addUnreportedTime);
-            savePeriods();
-        }
+    /** Returns whether a report that ends at {@code endMillis} requires {@link #saveRunningModels}, if a candidate runs. */
+    public boolean isSaveDue(long endMillis) {
+        return lacksContact(endMillis) && endMillis - saveMillis >= SAVE_PERIOD_MILLIS;
+    }
+
+    /** A candidate ends with its agent, so without contact its last sign of running is saved. */
+    public void saveRunningModels() {
+        runningModelIds.keySet().forEach(this::addUnreportedTime);
+        savePeriods();
     }
 
     /** Adds the log to a status that precedes the summary {@code nextSummarySequence} on its connection. */
@@ -182,8 +182,8 @@ public final class ActivationRecorder {
         }
     }
 
-    private boolean lacksContact() {
-        return contact != null && eventLoop.getTimeMillis() - contact.endMillis() > contactTimeoutMillis;
+    private boolean lacksContact(long timeMillis) {
+        return contact != null && timeMillis - contact.endMillis() > contactTimeoutMillis;
     }
 
     /** Opens a period from the last contact on, unless the running model has one. */
