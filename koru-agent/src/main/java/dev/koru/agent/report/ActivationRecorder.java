@@ -1,5 +1,7 @@
 package dev.koru.agent.report;
 
+import java.util.function.LongFunction;
+import java.util.OptionalLong;
 import dev.koru.agent.storage.AgentState;
 import dev.koru.protocol.report.ActivationLimits;
 import dev.koru.protocol.report.RobotLimits;
@@ -24,8 +26,8 @@ public final class ActivationRecorder {
 
     private static final long UNSENT = Long.MAX_VALUE;
 
-    /** The last summary that is known to be stored. {@code endMillis} is on the agent's clock. */
-    private record Contact(long bootId, long summarySequence, long endMillis, int periodMillis) {}
+    /** The last summary that is known to be stored. {@code endMillis} is on the agent's clock. {@code laterDelaysMillis} grows. */
+    private record Contact(long bootId, long summarySequence, long endMillis, List<Integer> laterDelaysMillis) {}
 
     private static final class Period {
         final String component;
@@ -57,6 +59,7 @@ public final class ActivationRecorder {
     }
 
     private final EventLoop eventLoop;
+    private final LongFunction<OptionalLong> summaryEndFinder;
     private final DeadlineTimer saveTimer;
     private final Map<String, Long> runningModelIds = new TreeMap<>();
     private final List<Period> periods = new ArrayList<>(0);
@@ -66,11 +69,12 @@ public final class ActivationRecorder {
     private int cohortNumber;
     private long saveMillis;
     private long contactTimeoutMillis = SAVE_PERIOD_MILLIS;
-    private int framePeriodMillis;
     private boolean saved;
     private boolean supported;
 
-    ActivationRecorder(EventLoop eventLoop) {
+    /** {@code summaryEndFinder} returns the end time of the unacknowledged summary with a sequence number, while it is queued. */
+    ActivationRecorder(EventLoop eventLoop, LongFunction<OptionalLong> summaryEndFinder) {
+        this.summaryEndFinder = summaryEndFinder;
         this.eventLoop = eventLoop;
         saveTimer = new DeadlineTimer(eventLoop, this::savePeriods);
         saveMillis = eventLoop.getTimeMillis();
@@ -100,7 +104,7 @@ public final class ActivationRecorder {
                         last.getBootId(),
                         last.getSummarySequence(),
                         period.startMillis - last.getDelayMillis(),
-                        last.getPeriodMillis());
+                        last.getLaterDelaysMillisList());
             }
             periods.add(period);
         }
@@ -113,7 +117,6 @@ public final class ActivationRecorder {
 
     /** Declares the usual time between two summaries, and that acknowledgements are {@code delayMillis} further apart than usual. */
     void setFramePeriod(int periodMillis, int delayMillis) {
-        framePeriodMillis = periodMillis;
         contactTimeoutMillis =
                 SAVE_PERIOD_MILLIS + delayMillis + Math.max(0, periodMillis - RobotLimits.MAX_SUMMARY_PERIOD_MILLIS);
     }
@@ -170,7 +173,7 @@ public final class ActivationRecorder {
     }
 
     void onSummaryStored(long sequence, long endMillis) {
-        contact = new Contact(bootId, sequence, endMillis, framePeriodMillis);
+        contact = new Contact(bootId, sequence, endMillis, new ArrayList<>(0));
         // Until the cluster reads the log, it takes the reports as evidence.
         if (periods.removeIf(period ->
                         !supported || period.deliverySequence <= sequence || (period.continued && period.open))
@@ -214,7 +217,23 @@ public final class ActivationRecorder {
     private void savePeriods() {
         saveMillis = eventLoop.getTimeMillis();
         saved = !periods.isEmpty();
+        recordLaterSummaries();
         saver.accept(createLog(true));
+    }
+
+    /** The partition dates a saved period by its last summary, which can be one of these. */
+    private void recordLaterSummaries() {
+        while (contact != null
+                && contact.bootId() == bootId
+                && contact.laterDelaysMillis().size() < ActivationLimits.MAX_LATER_SUMMARY_COUNT) {
+            OptionalLong endMillis = summaryEndFinder.apply(
+                    contact.summarySequence() + contact.laterDelaysMillis().size() + 1);
+            if (endMillis.isEmpty()) {
+                return;
+            }
+            long delayMillis = endMillis.getAsLong() - contact.endMillis();
+            contact.laterDelaysMillis().add((int) Math.max(0, Math.min(Integer.MAX_VALUE, delayMillis)));
+        }
     }
 
     private ActivationLog createLog(boolean forDisk) {
@@ -235,7 +254,7 @@ public final class ActivationRecorder {
                 entry.getContactBuilder()
                         .setBootId(contact.bootId())
                         .setSummarySequence(contact.summarySequence())
-                        .setPeriodMillis(contact.periodMillis())
+                        .addAllLaterDelaysMillis(contact.laterDelaysMillis())
                         .setDelayMillis(period.startMillis - contact.endMillis());
             }
         }

@@ -122,7 +122,7 @@ public final class FrameSender {
                 RobotLimits.MAX_SUMMARIES_PER_SECOND / 2.0,
                 RobotLimits.MAX_UNACKNOWLEDGED_SUMMARIES / 2.0,
                 startMillis);
-        activations = new ActivationRecorder(eventLoop);
+        activations = new ActivationRecorder(eventLoop, this::findSummaryEnd);
         pacer = new BlockPacer(random, startMillis);
         flushTimer = new DeadlineTimer(eventLoop, this::flush);
     }
@@ -382,6 +382,13 @@ public final class FrameSender {
                         .mapToInt(block -> block.getReports().size())
                         .sum(),
                 nowMillis);
+    }
+
+    private OptionalLong findSummaryEnd(long sequence) {
+        return summaries.stream()
+                .filter(queued -> queued.summary().getSequence() == sequence)
+                .mapToLong(QueuedSummary::endMillis)
+                .findFirst();
     }
 
     private long getHeartbeatTimeMillis() {

@@ -1,5 +1,6 @@
 package dev.koru.ingest.state;
 
+import dev.koru.protocol.report.ActivationLimits;
 import dev.koru.protocol.Components;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.ActivationLog;
@@ -8,9 +9,6 @@ import java.util.Optional;
 
 /** Adds what an agent has recorded of its models to the timelines of its components. */
 final class ActivationTimelines {
-    /** The summaries that can have been stored without an acknowledgement when a robot lost contact. */
-    private static final int MAX_UNACKNOWLEDGED_COUNT = 5;
-
     private ActivationTimelines() {}
 
     /** Adds the models of the components other than "main" from a status that the robot sent at {@code sendMillis} on the log clock. */
@@ -47,14 +45,9 @@ final class ActivationTimelines {
             if (contactEpochMillis.isPresent()) {
                 long laterCount = contact.orElseThrow().summarySequence()
                         - period.getContact().getSummarySequence();
-                if (laterCount >= 0 && laterCount <= MAX_UNACKNOWLEDGED_COUNT) {
-                    long periodMillis = Math.max(
-                            RobotLimits.SUMMARY_PERIOD_MILLIS,
-                            Math.min(
-                                    RobotLimits.DOUBLE_PERIOD_MILLIS,
-                                    period.getContact().getPeriodMillis()));
+                if (laterCount >= 0 && laterCount <= ActivationLimits.MAX_LATER_SUMMARY_COUNT) {
                     long startEpochMillis = contactEpochMillis.get()
-                            - periodMillis * laterCount
+                            - getLaterDelayMillis(period.getContact(), (int) laterCount)
                             + period.getContact().getDelayMillis();
                     firstSeconds = Math.floorDiv(startEpochMillis, 1000);
                     lastSeconds = Math.floorDiv(startEpochMillis + period.getDurationMillis(), 1000);
@@ -65,6 +58,13 @@ final class ActivationTimelines {
             }
             addPeriod(robot, period, firstSeconds, Math.min(lastSeconds, sendSeconds));
         }
+    }
+
+    /** Returns the time from {@code contact} to {@code laterCount} summaries after it. Each that it does not list counts as one period. */
+    private static long getLaterDelayMillis(ActivationLog.Contact contact, int laterCount) {
+        int listedCount = Math.min(laterCount, contact.getLaterDelaysMillisCount());
+        return (listedCount == 0 ? 0 : Integer.toUnsignedLong(contact.getLaterDelaysMillis(listedCount - 1)))
+                + (long) RobotLimits.SUMMARY_PERIOD_MILLIS * (laterCount - listedCount);
     }
 
     private static void addPeriod(RobotState robot, ActivationLog.Period period, long firstSeconds, long lastSeconds) {

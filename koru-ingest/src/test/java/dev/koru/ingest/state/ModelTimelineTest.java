@@ -380,14 +380,14 @@ class ModelTimelineTest {
 
     @ParameterizedTest
     @ValueSource(ints = {2000, 4000})
-    void changeWithoutAConnectionIsDatedByTheRobotsSummaryPeriod(int periodMillis) {
+    void changeWithoutAConnectionIsDatedByTheListedEndOfAnUnacknowledgedSummary(int periodMillis) {
         sendCanaryStatus(100, false);
         partition.clockMillis = 400_000;
         // The last acknowledged summary ended one period before second 100.
         ActivationLog.Contact.Builder contact = ActivationLog.Contact.newBuilder()
                 .setBootId(TestFleet.BOOT_ID)
                 .setSummarySequence(statusSequence - 1)
-                .setPeriodMillis(periodMillis);
+                .addLaterDelaysMillis(periodMillis).addLaterDelaysMillis(9000);
 
         sendLogOfNextBoot(
                 createPeriod(CANDIDATE, 0, 150).setContact(contact.setDelayMillis(periodMillis)),

@@ -14,6 +14,10 @@ import dev.koru.protocol.wire.Summary;
 public final class ActivationLimits {
     public static final int MAX_EVENT_COUNT = 1 << 30;
     public static final int MAX_PERIOD_COUNT = 32;
+
+    /** The summaries that can have been stored without an acknowledgement when a robot lost contact. */
+    public static final int MAX_LATER_SUMMARY_COUNT = 5;
+
     private static final long MAX_AGE_MILLIS = 1L << 48;
     private static final int MAX_COUNTER_COUNT = BuiltInMetrics.FIRST_CUSTOM_ID + MetricNames.MAX_COUNT;
     private static final long MAX_REPORT_COUNT = 1L << 40;
@@ -84,7 +88,7 @@ public final class ActivationLimits {
     /** Throws {@link IllegalArgumentException} if {@code log} is invalid. */
     public static void validateLog(ActivationLog log) {
         checkRange("the number of periods", log.getPeriodsCount(), MAX_PERIOD_COUNT);
-        checkRange("activation_log size", log.getSerializedSize(), 2L * MAX_PART_BYTES * log.getPeriodsCount());
+        checkRange("activation_log size", log.getSerializedSize(), 3L * MAX_PART_BYTES * log.getPeriodsCount());
         for (ActivationLog.Period period : log.getPeriodsList()) {
             checkRange("a period's age_millis", period.getAgeMillis(), MAX_AGE_MILLIS);
             checkRange("a period's duration_millis", period.getDurationMillis(), period.getAgeMillis());
