@@ -1,11 +1,10 @@
 package dev.koru.agent;
 
-import dev.koru.agent.report.ActivationRecorder;
-import org.jspecify.annotations.Nullable;
 import dev.koru.agent.fencing.HoldResult;
 import dev.koru.agent.fencing.ModelSupervisor;
 import dev.koru.agent.link.GatewayLink;
 import dev.koru.agent.link.GatewaySource;
+import dev.koru.agent.report.ActivationRecorder;
 import dev.koru.agent.report.FrameSender;
 import dev.koru.agent.report.ReportAttributor;
 import dev.koru.agent.report.ReportCollector;
@@ -42,6 +41,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a robot's agent. It has no threads and does no I/O of its own, so the daemon and the simulators run the
@@ -157,7 +157,10 @@ public final class Agent {
      * @param contexts takes a component's wire name
      */
     public void submitReport(HealthReport report, long endMillis, Function<String, ReportContext> contexts) {
-        addReport(report, endMillis, collectSources((name, attributor) -> attributor.findSource(report, contexts.apply(name))));
+        addReport(
+                report,
+                endMillis,
+                collectSources((name, attributor) -> attributor.findSource(report, contexts.apply(name))));
     }
 
     /** See {@link ModelSupervisor#placeHold}. The caller has verified the origin of {@code request}. */
@@ -267,7 +270,8 @@ public final class Agent {
 
     private void addReport(HealthReport report, long endMillis, Sources sources) {
         collector.addReport(report, endMillis, sources.combined());
-        if (activations.isSaveDue(endMillis) && components.getComponents().stream().anyMatch(Component::runsCandidate)) {
+        if (activations.isSaveDue(endMillis)
+                && components.getComponents().stream().anyMatch(Component::runsCandidate)) {
             activations.saveRunningModels();
         }
         siteLinks.addReport(

@@ -82,7 +82,7 @@ class LargeGatewayTest {
         runWithFrames(1);
         assertThat(countSettledRobots()).isZero();
         runWithFrames(1);
-        assertThat(countSettledRobots()).isBetween(robots.size() / 2L, robots.size() * 4 / 5L);
+        assertThat(countSettledRobots()).isBetween(robots.size() / 2L, robots.size() * 4L / 5);
         runWithFrames(1);
         assertThat(countSettledRobots()).isEqualTo(robots.size());
     }

@@ -1,7 +1,5 @@
 package dev.koru.agent.report;
 
-import java.util.function.LongFunction;
-import java.util.OptionalLong;
 import dev.koru.agent.storage.AgentState;
 import dev.koru.protocol.report.ActivationLimits;
 import dev.koru.protocol.report.RobotLimits;
@@ -12,8 +10,10 @@ import dev.koru.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

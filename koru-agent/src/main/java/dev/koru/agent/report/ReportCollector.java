@@ -99,7 +99,7 @@ public final class ReportCollector {
         boolean nextReportOverflows = unsentIntervalMillis + report.intervalMillis() > sender.getSummaryPeriodMillis();
         changed |= report.hasEvents() || report.working() != working;
         working = report.working();
-        if (recordEvents(report)) {
+        if (report.hasEvents() && recordEvents(report)) {
             sender.requestAcknowledgement();
             closeSummary();
         } else if (nextReportOverflows) {

@@ -1,7 +1,7 @@
 package dev.koru.ingest.state;
 
-import dev.koru.protocol.report.ActivationLimits;
 import dev.koru.protocol.Components;
+import dev.koru.protocol.report.ActivationLimits;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.ActivationLog;
 import dev.koru.protocol.wire.RobotStatus;

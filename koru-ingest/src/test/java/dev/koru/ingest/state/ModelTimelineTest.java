@@ -387,7 +387,8 @@ class ModelTimelineTest {
         ActivationLog.Contact.Builder contact = ActivationLog.Contact.newBuilder()
                 .setBootId(TestFleet.BOOT_ID)
                 .setSummarySequence(statusSequence - 1)
-                .addLaterDelaysMillis(periodMillis).addLaterDelaysMillis(9000);
+                .addLaterDelaysMillis(periodMillis)
+                .addLaterDelaysMillis(9000);
 
         sendLogOfNextBoot(
                 createPeriod(CANDIDATE, 0, 150).setContact(contact.setDelayMillis(periodMillis)),

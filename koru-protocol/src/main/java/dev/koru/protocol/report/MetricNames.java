@@ -96,8 +96,8 @@ public final class MetricNames {
     }
 
     public boolean hasNamesOf(HealthReport report) {
-        for (MetricReading reading : report.readings()) {
-            if (findIndex(reading.name()) < 0) {
+        for (int index = 0; index < report.readings().size(); index++) {
+            if (findIndex(report.readings().get(index).name()) < 0) {
                 return false;
             }
         }

@@ -22,7 +22,7 @@ final class LocalWorkers {
      * Real robots do not pause together for garbage collection or recompilation, and do not share cores with the compilers
      * of other robots.
      */
-    private static final String LOW_PAUSE_OPTIONS = selectCollectorOptions() + " -XX:+AlwaysPreTouch"
+    private static final String LOW_PAUSE_OPTIONS = " -XX:+AlwaysPreTouch"
             + " -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0"
             + " -XX:MaxInlineLevel=4 -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000"
             + " -XX:ThreadPriorityPolicy=1 -XX:CompilerThreadPriority=10";
@@ -42,13 +42,17 @@ final class LocalWorkers {
     /**
      * ZGC's heap is shared memory, for which Linux disables huge pages by default. The robots' threads then need about a third
      * more CPU time, but not every JDK has Shenandoah. See journal/first-rollback.md.
+     *
+     * <p>Shenandoah's adaptive heuristics take a rollback for an allocation spike, and would start a cycle in every worker during
+     * it. A fixed threshold does not, and one that depends on {@code workerNumber} keeps the workers' cycles apart.
      */
-    private static String selectCollectorOptions() {
+    private static String selectCollectorOptions(int workerNumber) {
         try {
             HotSpotDiagnosticMXBean diagnostics = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
             diagnostics.getVMOption("ShenandoahGCHeuristics");
             diagnostics.getVMOption("UseTransparentHugePages");
-            return "-XX:+UseShenandoahGC -XX:+UseTransparentHugePages";
+            return "-XX:+UseShenandoahGC -XX:+UseTransparentHugePages -XX:+UnlockExperimentalVMOptions"
+                    + " -XX:ShenandoahGCHeuristics=static -XX:ShenandoahMinFreeThreshold=" + (18 + workerNumber % 16);
         } catch (IllegalArgumentException unknownOption) {
             return "-XX:+UseZGC -XX:ZAllocationSpikeTolerance=1";
         }
@@ -95,7 +99,11 @@ final class LocalWorkers {
                     .redirectErrorStream(true)
                     .redirectOutput(
                             logDirectory.resolve("worker-" + number + ".log").toFile());
-            builder.environment().merge("KORU_JAVA_OPTIONS", javaOptions, (user, defaults) -> defaults + " " + user);
+            builder.environment()
+                    .merge(
+                            "KORU_JAVA_OPTIONS",
+                            selectCollectorOptions(number) + javaOptions,
+                            (user, defaults) -> defaults + " " + user);
             builder.start();
         }
     }

@@ -100,7 +100,7 @@ final class ReportRecorder {
         ReportCursor cursor = new ReportCursor(block.getReports());
         long startAgeMillis = block.getAgeMillis();
         while (cursor.hasRemaining()) {
-            startAgeMillis += cursor.readReport().intervalMillis();
+            startAgeMillis += cursor.readIntervalMillis();
         }
         cursor = new ReportCursor(block.getReports());
         boolean resent = sent.overlapsRange(block.getFirstSequence(), block.getReportCount());
