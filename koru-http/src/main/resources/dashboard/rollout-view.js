@@ -137,7 +137,8 @@ function renderStages(rollout) {
     const number = index + 1;
     const colorClass =
       number === rollout.stage ? COLOR_CLASSES[rollout.state] : number < rollout.stage ? "good" : "muted";
-    const share = stage.holdback ? "all but the holdback" : `${stage.percent}%`;
+    const pool = stage.labels ? ` of ${stage.labels.join(", ")}` : "";
+    const share = stage.holdback ? "all but the holdback" : `${stage.percent}%${pool}`;
     return createElement(
       "li",
       colorClass,

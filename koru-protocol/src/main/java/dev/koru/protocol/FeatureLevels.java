@@ -40,6 +40,11 @@ public final class FeatureLevels {
         return getCommittedLevel(settings) >= SEVENTH;
     }
 
+    /** Returns whether a stage may select its canaries by label. */
+    public static boolean supportsStageLabels(ClusterSettings settings) {
+        return getCommittedLevel(settings) >= SEVENTH;
+    }
+
     /** Returns whether a rollout's plan may have labels as scopes, which changes the index of the fleet's scope. */
     public static boolean supportsLabelScopes(ClusterSettings settings) {
         return getCommittedLevel(settings) >= SEVENTH;

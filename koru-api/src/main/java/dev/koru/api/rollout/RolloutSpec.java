@@ -201,13 +201,16 @@ public record RolloutSpec(
         for (int index = 1; index < stages.size(); index++) {
             StageSpec previous = stages.get(index - 1);
             StageSpec stage = stages.get(index);
+            // The width of stages with different labels depends on the inventory.
             Validation.require(
-                    stage.percent() > previous.percent() || (previous.holdback() && stage.coversAllCohorts()),
+                    !stage.labels().equals(previous.labels())
+                            || stage.percent() > previous.percent()
+                            || (previous.holdback() && stage.coversAllCohorts()),
                     "stage " + (index + 1) + " (percent " + stage.percent() + ") must be wider than stage " + index
                             + " (percent " + previous.percent() + ")");
         }
         Validation.require(
                 stages.get(stages.size() - 1).coversAllCohorts(),
-                "the last stage must have percent 100 and no holdback");
+                "the last stage must have percent 100 and no holdback or labels");
     }
 }

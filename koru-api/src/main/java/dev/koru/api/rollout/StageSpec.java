@@ -1,13 +1,17 @@
 package dev.koru.api.rollout;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.koru.api.Labels;
 import dev.koru.api.Validation;
+import dev.koru.api.fleet.Selector;
+import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One stage of a rollout. An absent value selects the controller's default.
  *
- * @param percent share of the target cohorts that run the candidate
+ * @param percent share of the target cohorts, or of those with {@code labels}, that run the candidate
  * @param holdback with percent 100, whether one control cohort per site stays on the known-good model
  * @param minSoakSeconds minimum duration of the stage
  * @param timeoutSeconds duration after which a held stage is reported as overdue; a timeout never advances
@@ -15,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxFleetRateRatio the stage passes once the canary-to-control rate ratio is shown to be below this value
  * @param maxClassRateRatio the same limit for each hardware revision and each task
  * @param pilotSites sites whose target cohorts all join this stage, and count toward its share
+ * @param labels entries {@code key=value}, as in a selector; the stage adds only target cohorts that match them
  */
 public record StageSpec(
         double percent,
@@ -24,7 +29,8 @@ public record StageSpec(
         boolean requireApproval,
         @Nullable Double maxFleetRateRatio,
         @Nullable Double maxClassRateRatio,
-        List<String> pilotSites) {
+        List<String> pilotSites,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> labels) {
     private static final long MAX_DURATION_SECONDS = 365L * 24 * 3600;
     private static final long MAX_RATE_RATIO = 100;
 
@@ -38,6 +44,10 @@ public record StageSpec(
         Validation.requireRange("timeout_seconds", timeoutSeconds, 1, MAX_DURATION_SECONDS);
         checkRateRatio("max_fleet_rate_ratio", maxFleetRateRatio);
         checkRateRatio("max_class_rate_ratio", maxClassRateRatio);
+        labels.forEach(Labels::checkLabel);
+        Validation.require(
+                labels.isEmpty() || (pilotSites.isEmpty() && !holdback),
+                "a stage with labels cannot have pilot_sites or holdback");
     }
 
     /** Refuses 1, because no amount of data shows that an equally good model is below it. */
@@ -47,7 +57,7 @@ public record StageSpec(
                 field + " must be above 1 and at most " + MAX_RATE_RATIO + ", but is " + ratio);
     }
 
-    /** Creates a stage without pilot sites. */
+    /** Creates a stage without pilot sites or labels. */
     public StageSpec(
             double percent,
             boolean holdback,
@@ -64,6 +74,7 @@ public record StageSpec(
                 requireApproval,
                 maxFleetRateRatio,
                 maxClassRateRatio,
+                List.of(),
                 List.of());
     }
 
@@ -72,6 +83,19 @@ public record StageSpec(
     }
 
     public boolean coversAllCohorts() {
-        return percent == 100 && !holdback;
+        return percent == 100 && !holdback && labels.isEmpty();
+    }
+
+    /** Returns the selector of the cohorts that the stage can add. */
+    public Selector toSelector() {
+        return new Selector(List.of(), List.of(), List.of(), labels, List.of());
+    }
+
+    /** Returns a text such as "10%", "10% of region=eu" or "all but the holdback". */
+    public String describeShare() {
+        return holdback
+                ? "all but the holdback"
+                : BigDecimal.valueOf(percent).stripTrailingZeros().toPlainString() + "%"
+                        + (labels.isEmpty() ? "" : " of " + String.join(", ", labels));
     }
 }

@@ -7,7 +7,6 @@ import dev.koru.api.client.KoruClient;
 import dev.koru.api.rollout.RolloutProgress;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.api.rollout.RolloutStatus;
-import dev.koru.api.rollout.StageSpec;
 import dev.koru.cli.common.FleetNames;
 import dev.koru.cli.common.ProgressBar;
 import dev.koru.cli.common.TextFormats;
@@ -123,10 +122,7 @@ final class RolloutText {
     }
 
     static String formatStage(RolloutStatus status) {
-        StageSpec stage = status.stages().get(status.stage() - 1);
-        String share = stage.holdback()
-                ? "all but the holdback"
-                : Double.toString(stage.percent()).replaceFirst("\\.0$", "") + "%";
+        String share = status.stages().get(status.stage() - 1).describeShare();
         return status.stage() + " of " + status.stages().size() + " (" + share + ")";
     }
 

@@ -129,10 +129,11 @@ record SummaryPage(RolloutSummary summary) {
     private static Markup renderStage(StageOutcome stage) {
         Markup heading = createElement(
                 "h3",
-                "Stage %d, %s%%: %s"
+                "Stage %d, %s%%%s: %s"
                         .formatted(
                                 stage.stage(),
                                 formatNumber("%s", stage.percent()).replaceAll("\\.0$", ""),
+                                stage.labels().isEmpty() ? "" : " of " + String.join(", ", stage.labels()),
                                 formatValue(stage.result())));
         return stage.leftAt() == null
                 ? heading

@@ -17,6 +17,7 @@ import dev.koru.controller.state.StartValidator;
 import dev.koru.controller.state.StoredDocuments;
 import dev.koru.count.history.FleetHistory;
 import dev.koru.gate.proto.GatePlan;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.ModelManifest;
@@ -58,6 +59,14 @@ final class RolloutPlanner {
                 "the last stage has no controls, so it cannot test max_fleet_rate_ratio or max_class_rate_ratio; state the limit in an earlier stage");
         if (spec.localGuards() != null) {
             LocalGuards.checkGuards(state, spec.localGuards());
+        }
+        for (StageSpec stage : spec.stages()) {
+            if (!stage.labels().isEmpty()) {
+                if (!FeatureLevels.supportsStageLabels(state.getSettings())) {
+                    throw ApiException.conflict("the labels of a stage need feature level 7; upgrade every node first");
+                }
+                Cohorts.checkSelector(state.getInventory(), stage.toSelector());
+            }
         }
         spec.freezeWindows().forEach(window -> Cohorts.checkSites(table, window.sites()));
         targets = Cohorts.selectCohorts(state.getInventory(), spec.selector());

@@ -69,15 +69,17 @@ public final class GatePlans {
                 .setSwitchLimit(spec.maxSwitches());
         FleetTable table = state.getInventory().getTable();
         spec.stages().forEach(stage -> Cohorts.checkSites(table, stage.pilotSites()));
+        List<GateCohort> cohorts = describeCohorts(state, targets);
         gateSpec.addAllStages(GateConversions.toGateStages(
                 spec.stages(),
-                table.getSitesList().stream().map(FleetTable.Site::getName).toList()));
+                table.getSitesList().stream().map(FleetTable.Site::getName).toList(),
+                cohorts));
         spec.criticalEvents()
                 .forEach(event -> gateSpec.addCriticalEvents(GateSpec.CriticalEvent.newBuilder()
                         .setMetric(Metrics.getDefinition(state, event.metric()))
                         .setCount(event.count())));
         try {
-            return Planner.createPlan(gateSpec.build(), describeCohorts(state, targets), history, seed);
+            return Planner.createPlan(gateSpec.build(), cohorts, history, seed);
         } catch (IllegalArgumentException e) {
             throw ApiException.invalid(String.valueOf(e.getMessage()));
         }

@@ -122,6 +122,13 @@ public final class RolloutAdopter {
         rollout.getSpec().getMetricsList().stream()
                 .filter(definedNames::contains)
                 .forEach(spec::addMetrics);
+        if (spec.getStagesList().stream().anyMatch(stage -> stage.getLabelsCount() > 0)) {
+            // The labels may match other cohorts now, and the watch needs only the number of stages.
+            for (int index = 0; index < spec.getStagesCount(); index++) {
+                spec.setStages(
+                        index, StoredSpec.Stage.newBuilder().setPercent(100.0 * (index + 1) / spec.getStagesCount()));
+            }
+        }
         spec.getStagesBuilderList()
                 .forEach(stage ->
                         stage.clearPilotSites().clearMaxFleetRateRatio().clearMaxClassRateRatio());

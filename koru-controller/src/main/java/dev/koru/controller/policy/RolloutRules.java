@@ -8,6 +8,7 @@ import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.StageSpec;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.PinRecord;
 import dev.koru.controller.proto.RolloutRecord;
@@ -18,6 +19,7 @@ import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.ImportExposure;
 import dev.koru.controller.state.Lineages;
 import dev.koru.controller.state.Rollouts;
+import dev.koru.controller.state.StageShares;
 import dev.koru.controller.state.StoredDocuments;
 import dev.koru.protocol.wire.FleetTable;
 import java.util.ArrayList;
@@ -45,8 +47,7 @@ final class RolloutRules {
             return;
         }
         if (command.hasStartRollout()) {
-            checkStart(
-                    state.getInventory().getTable(), command.getStartRollout().getRollout());
+            checkStart(state.getInventory(), command.getStartRollout().getRollout());
             checkConcurrentFirstStages(state, command.getStartRollout().getRollout());
         }
         if (command.hasSetBaseline() || command.getRegisterModel().getBaseline()) {
@@ -73,7 +74,7 @@ final class RolloutRules {
 
     /** Returns the rules that the specification of {@code rollout} violates. */
     List<String> listStartViolations(ControllerState state, RolloutRecord rollout) {
-        checkStart(state.getInventory().getTable(), rollout);
+        checkStart(state.getInventory(), rollout);
         checkConcurrentFirstStages(state, rollout);
         return violations;
     }
@@ -156,12 +157,13 @@ final class RolloutRules {
                         && other.getModel()
                                 .getDigest()
                                 .equals(rollout.getModel().getDigest()))
-                .mapToInt(other -> countFirstStage(other, Cohorts.subtract(Rollouts.getMemberCohorts(other), targets)))
+                .mapToInt(other ->
+                        countFirstStage(state, other, Cohorts.subtract(Rollouts.getMemberCohorts(other), targets)))
                 .sum();
         if (otherCohortCount == 0 || policy.requiredStages().isEmpty()) {
             return;
         }
-        int cohortCount = otherCohortCount + countFirstStage(rollout, targets);
+        int cohortCount = otherCohortCount + countFirstStage(state, rollout, targets);
         int fleetCohortCount = Cohorts.findOccupied(state.getInventory()).cardinality();
         double maxPercent = policy.requiredStages().get(0).maxPercent();
         require(
@@ -171,12 +173,14 @@ final class RolloutRules {
     }
 
     /** Counts the first stage among {@code cohortIds}. Its stated size applies until it has drawn more. */
-    private static int countFirstStage(RolloutRecord rollout, BitSet cohortIds) {
-        double percent = StoredDocuments.readSpec(rollout).stages().get(0).percent();
+    private static int countFirstStage(ControllerState state, RolloutRecord rollout, BitSet cohortIds) {
+        StageSpec stage = StoredDocuments.readSpec(rollout).stages().get(0);
+        int poolCount = Cohorts.intersect(Cohorts.matchCohorts(state.getInventory(), stage.toSelector()), cohortIds)
+                .cardinality();
         return Math.max(
                 Cohorts.intersect(Rollouts.getExposedCohorts(rollout), cohortIds)
                         .cardinality(),
-                Math.max(Math.min(1, cohortIds.cardinality()), (int) (cohortIds.cardinality() * percent / 100)));
+                Math.max(Math.min(1, poolCount), (int) (poolCount * stage.percent() / 100)));
     }
 
     private void throwViolations() {
@@ -186,7 +190,8 @@ final class RolloutRules {
         }
     }
 
-    private void checkStart(FleetTable table, RolloutRecord rollout) {
+    private void checkStart(Inventory inventory, RolloutRecord rollout) {
+        FleetTable table = inventory.getTable();
         RolloutSpec spec = StoredDocuments.readSpec(rollout);
         require(
                 (!spec.shadow() && spec.probes()) || policy.shadowTokens().contains(token.getName()),
@@ -207,6 +212,8 @@ final class RolloutRules {
                         .flatMap(stage -> Stream.of(stage.maxFleetRateRatio(), stage.maxClassRateRatio()))
                         .allMatch(ratio -> ratio == null || ratio <= policy.maxRateRatio()),
                 "no stage may allow a rate ratio above " + policy.maxRateRatio());
+        List<StageShares.Share> shares =
+                StageShares.computeShares(spec.stages(), inventory, Rollouts.getTargetCohorts(rollout));
         double maxPercent = 0;
         // A specification cannot have too few stages: its last has 100 percent, which no required stage permits.
         for (int index = 0;
@@ -220,7 +227,11 @@ final class RolloutRules {
                     .average()
                     .orElse(0);
             // Pilot sites count toward the percentage, but can exceed it together with the earlier stages.
-            maxPercent = Math.max(stage.percent(), maxPercent + pilotPercent);
+            // A stage with labels adds its cohorts to those of earlier pilot sites.
+            double percent = shares.get(index).percent();
+            maxPercent = stage.labels().isEmpty() || index == 0
+                    ? Math.max(percent, maxPercent + pilotPercent)
+                    : maxPercent + percent - shares.get(index - 1).percent();
             checkStage(
                     "stage " + (index + 1) + " needs ",
                     stage,
@@ -233,7 +244,9 @@ final class RolloutRules {
         require(
                 percent <= required.maxPercent(),
                 prefix + "a percent of at most " + required.maxPercent()
-                        + (percent > stage.percent() ? ", including its pilot sites" : ""));
+                        + (!stage.labels().isEmpty()
+                                ? " of all target cohorts"
+                                : percent > stage.percent() ? ", including its pilot sites" : ""));
         require(
                 requireNonNullElse(stage.minSoakSeconds(), 0L) >= required.minSoakSeconds(),
                 prefix + "min_soak_seconds of at least " + required.minSoakSeconds());

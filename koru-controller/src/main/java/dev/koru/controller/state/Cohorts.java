@@ -143,6 +143,11 @@ public final class Cohorts {
         return index.matchCohorts(selector);
     }
 
+    /** Throws {@link ApiException} if {@code selector} has a value that is not in the inventory. */
+    public static void checkSelector(Inventory inventory, Selector selector) {
+        new SelectorIndex(inventory).checkValues(selector);
+    }
+
     public static List<String> getLabels(Inventory inventory, int cohortId) {
         return inventory
                 .getCohortLabelsOrDefault(cohortId, CohortLabels.getDefaultInstance())

@@ -29,7 +29,7 @@ class StoredDocumentsTest {
               "exclude": [{"sites": ["f"], "hardware_revisions": ["g"], "tasks": ["h"], "labels": ["i=j"]}]},
              "stages": [{"percent": 100.0, "holdback": true, "min_soak_seconds": 2, "timeout_seconds": 3,
               "require_approval": true, "max_fleet_rate_ratio": 4.0, "max_class_rate_ratio": 5.0, "pilot_sites": ["k"]},
-              {"percent": 100.0}],
+              {"percent": 1.0, "labels": ["m=n"]}, {"percent": 100.0}],
              "freeze_windows": [{"sites": ["l"], "time_zone": "UTC", "days": ["friday"], "start": "22:00", "end": "06:00"}],
              "warm_up_seconds": 6, "probes": false, "watch_seconds": 7, "max_switches": 18,
              "critical_events": [{"metric": "collision", "count": 9}], "take_over": true}

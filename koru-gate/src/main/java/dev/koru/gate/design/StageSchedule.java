@@ -4,6 +4,7 @@ import dev.koru.gate.proto.GateSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -50,12 +51,14 @@ public final class StageSchedule {
     private final Layout layout;
     private final int stageIndex;
     private final int pilotCohortCount;
+    private final BitSet poolCohortIds = new BitSet();
     private final GateSpec.Stage stage;
 
     public StageSchedule(Layout layout, int stageIndex) {
         this.layout = layout;
         this.stageIndex = stageIndex;
         stage = layout.getSpec().getStages(stageIndex);
+        stage.getPoolCohortIdsList().forEach(poolCohortIds::set);
         Set<Integer> pilotSiteIds = Set.copyOf(stage.getPilotSiteIdsList());
         pilotCohortCount = pilotSiteIds.isEmpty()
                 ? 0
@@ -74,7 +77,7 @@ public final class StageSchedule {
 
     /** Returns whether few enough cohorts are canaries that their controls barely feel them. */
     public boolean isNarrow() {
-        return !isLast() && (stageIndex == 0 || stage.getFraction() <= 0.25);
+        return !isLast() && (stageIndex == 0 || getPoolFraction() <= 0.25);
     }
 
     /** Returns whether the stage has so few canaries that its draw limits the evidence, so that the rate rule runs. */
@@ -84,13 +87,37 @@ public final class StageSchedule {
 
     /** Returns whether pilot sites fill the stage. It has no draw, and a swap would move the candidate to other sites. */
     public boolean isFilledByPilots() {
-        return !isLast() && pilotCohortCount >= getCanaryCount();
+        return !isLast() && (takesWholePool() || pilotCohortCount >= getCanaryCount());
     }
 
     public boolean isPilot(int cohort) {
-        return pilotCohortCount > 0
-                && stage.getPilotSiteIdsList()
-                        .contains(layout.getPlan().getCohorts(cohort).getSiteId());
+        return (takesWholePool() && isInPool(cohort))
+                || (pilotCohortCount > 0
+                        && stage.getPilotSiteIdsList()
+                                .contains(layout.getPlan().getCohorts(cohort).getSiteId()));
+    }
+
+    /** Returns whether the stage may give the candidate to {@code cohort}. Without labels, the pool has every cohort. */
+    public boolean isInPool(int cohort) {
+        return poolCohortIds.isEmpty() || poolCohortIds.get(layout.getCohortId(cohort));
+    }
+
+    public int getPoolSize() {
+        return poolCohortIds.isEmpty() ? layout.getCohortCount() : stage.getPoolCohortIdsCount();
+    }
+
+    /** Returns the planned number of canaries in the pool. */
+    public int getPoolCanaryCount() {
+        return poolCohortIds.isEmpty() ? getCanaryCount() : stage.getPoolCanaryCount();
+    }
+
+    /** Returns the stated share of the pool. */
+    public double getPoolFraction() {
+        return poolCohortIds.isEmpty() ? stage.getFraction() : getCanaryShare();
+    }
+
+    private boolean takesWholePool() {
+        return !poolCohortIds.isEmpty() && getPoolCanaryCount() == getPoolSize();
     }
 
     public boolean hasStatedLimit() {
@@ -112,11 +139,12 @@ public final class StageSchedule {
     public boolean addsCanaries() {
         return stageIndex == 0
                 || pilotCohortCount > 0
+                || !poolCohortIds.isEmpty()
                 || getCanaryCount() > new StageSchedule(layout, stageIndex - 1).getCanaryCount();
     }
 
     public boolean isLargeFleet() {
-        return layout.getCohortCount() >= LARGE_FLEET_COHORT_COUNT;
+        return getPoolSize() >= LARGE_FLEET_COHORT_COUNT;
     }
 
     /** Returns the number of periods for which a certifying stage keeps its first draw. */
@@ -180,8 +208,8 @@ public final class StageSchedule {
             for (int metric = 0; metric < layout.getIncidentMetricCount(); metric++) {
                 if (layout.isAvailability(metric)
                         || !hasEvents(baselines, scope, metric)
-                        || (isFilledByPilots()
-                                && Arrays.stream(layout.getMembers(scope)).noneMatch(this::isPilot))) {
+                        || Arrays.stream(layout.getMembers(scope))
+                                .noneMatch(isFilledByPilots() ? this::isPilot : this::isInPool)) {
                     continue;
                 }
                 double eventCount = countEffectiveEvents(baselines, workingCounts, scope, metric, horizonSeconds);
@@ -231,7 +259,8 @@ public final class StageSchedule {
                 ? horizonSeconds
                 : Math.min(MAX_PERIOD_MILLIS / 1000.0, horizonSeconds / HORIZON_PERIOD_COUNT);
         double eventCount = 0;
-        for (int cohort : layout.getMembers(scope)) {
+        for (int cohort :
+                Arrays.stream(layout.getMembers(scope)).filter(this::isInPool).toArray()) {
             double drawCount = baselines.getRate(metric, cohort) * workingCounts[cohort] * drawSeconds;
             eventCount += drawCount / (1 + drawCount * (fleet ? DRIFT_VARIANCE : CLASS_VARIANCE));
         }
@@ -249,7 +278,7 @@ public final class StageSchedule {
     }
 
     /**
-     * Returns the fleet's events per second in the first metric that has any. If none has, a stated soak alone sets the
+     * Returns the pool's events per second in the first metric that has any. If none has, a stated soak alone sets the
      * length of the stage; otherwise the default rate does.
      */
     private double computeLeadingRate(Baselines baselines, double[] workingCounts) {
@@ -257,6 +286,7 @@ public final class StageSchedule {
                 .filter(metric ->
                         !layout.isAvailability(metric) && hasEvents(baselines, layout.getFleetScope(), metric))
                 .mapToDouble(metric -> layout.streamCohorts()
+                        .filter(this::isInPool)
                         .mapToDouble(cohort -> baselines.getRate(metric, cohort) * workingCounts[cohort])
                         .sum())
                 .findFirst()
@@ -264,16 +294,19 @@ public final class StageSchedule {
                         stage.hasSoakMillis()
                                 ? Double.POSITIVE_INFINITY
                                 : Baselines.DEFAULT_RATE
-                                        * Arrays.stream(workingCounts).sum());
+                                        * layout.streamCohorts()
+                                                .filter(this::isInPool)
+                                                .mapToDouble(cohort -> workingCounts[cohort])
+                                                .sum());
     }
 
     private double getCanaryShare() {
-        return (double) getCanaryCount() / layout.getCohortCount();
+        return (double) getPoolCanaryCount() / getPoolSize();
     }
 
     /** Returns the information per event, relative to two equal arms. A lone cohort alternates between them. */
     private double getBalance() {
-        double testedShare = (double) MAX_TESTED_COHORT_COUNT / layout.getCohortCount();
+        double testedShare = (double) MAX_TESTED_COHORT_COUNT / getPoolSize();
         return Math.min(testedShare, getCanaryShare() == 1 ? 1 : 4 * getCanaryShare() * (1 - getCanaryShare()));
     }
 }

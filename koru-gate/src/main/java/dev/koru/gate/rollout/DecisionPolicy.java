@@ -344,7 +344,7 @@ final class DecisionPolicy {
         if (!stage.isPromoted() && !stages.allowsRedraw() && new Holds(context).hasLostAllCanaries()) {
             decision.reportAlarm(
                     Finding.ofRule(Evidence.Rule.RULE_NONE, fleet, context.layout.findMetric(BuiltInMetrics.CRASH), ""),
-                    "All canaries have left the rollout, and the gate draws no others in shadow mode or in a pilot stage. Advance with an override, or roll back.");
+                    "All canaries have left the rollout, and the gate draws no others in shadow mode, in a pilot stage or without the stage's labels. Advance with an override, or roll back.");
         } else if (!stage.isPromoted() && hasReadCounts() && stages.needsLastControl()) {
             decision.reportAlarm(
                     Finding.ofRule(Evidence.Rule.RULE_NONE, fleet, context.layout.findMetric(BuiltInMetrics.CRASH), ""),

@@ -427,7 +427,7 @@ public final class StageTests {
         Draw draw = Draw.drawShare(
                 layout,
                 cohorts,
-                Math.min(0.5, stage.getSchedule().getStage().getFraction()),
+                Math.min(0.5, stage.getSchedule().getPoolFraction()),
                 cohort -> rates[cohort],
                 decision.getRandom());
         stage.getExperiment().startPeriod(context.createStagePeriod(draw, this::predictRate));
@@ -438,8 +438,10 @@ public final class StageTests {
     private IntStream streamSwappedCohorts(int scope) {
         int[] drawn = context.streamEligible(scope)
                 .filter(cohort -> !stage.getSchedule().isPilot(cohort))
+                .filter(stage.getSchedule()::isInPool)
                 .toArray();
-        return Arrays.stream(drawn.length >= 2 ? drawn : layout.getMembers(scope));
+        return Arrays.stream(drawn.length >= 2 ? drawn : layout.getMembers(scope))
+                .filter(stage.getSchedule()::isInPool);
     }
 
     /**

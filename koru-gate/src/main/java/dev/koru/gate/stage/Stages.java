@@ -54,15 +54,19 @@ public final class Stages {
         }
         StageSchedule next = new StageSchedule(layout, stage.getIndex() + 1);
         IntPredicate frozen = cohort -> conditions.isFrozen(layout, cohort);
-        long frozenCount = streamDrawable().filter(frozen).count();
+        long frozenCount = streamDrawable(next).filter(frozen).count();
         return layout.streamCohorts().filter(frozen).noneMatch(assignments::isSwapped)
                 && streamControls().filter(frozen).noneMatch(cohort -> isAddedWithoutDraw(next, cohort))
-                && (frozenCount == 0 || streamDrawable().count() - frozenCount >= 2L * countMissingCanaries(next));
+                && (frozenCount == 0 || streamDrawable(next).count() - frozenCount >= 2L * countMissingCanaries(next));
     }
 
-    /** In shadow mode the gate switches nothing, and a pilot stage has only its own sites. */
+    /** In shadow mode the gate switches nothing, and a pilot stage has only its own sites or labels. */
     public boolean allowsRedraw() {
-        return !layout.getSpec().getShadow() && !stage.getSchedule().isFilledByPilots();
+        StageSchedule schedule = stage.getSchedule();
+        return !layout.getSpec().getShadow()
+                && !schedule.isFilledByPilots()
+                && (schedule.getPoolSize() == layout.getCohortCount()
+                        || streamControls(schedule).anyMatch(this::hasRobots));
     }
 
     /**
@@ -77,7 +81,7 @@ public final class Stages {
                         .allMatch(probe -> probe.streamCohorts().findAny().isEmpty())
                 && streamControls().anyMatch(this::hasRobots)
                 && !needsLastControl()
-                && streamControls().noneMatch(decision::isFrozen);
+                && streamControls(stage.getSchedule()).noneMatch(decision::isFrozen);
     }
 
     /** Returns whether an import has emptied the canaries, and their replacement would leave no control to compare with. */
@@ -122,7 +126,7 @@ public final class Stages {
         if (layout.streamCohorts()
                 .filter(usable)
                 .noneMatch(cohort -> assignments.isCanary(cohort) && assignments.isEligible(cohort))) {
-            streamControls()
+            streamControls(schedule)
                     .filter(usable)
                     .boxed()
                     .min(Comparator.comparing(decision::isFrozen))
@@ -218,7 +222,7 @@ public final class Stages {
             StageSchedule schedule, int stageIndex, IntPredicate usable, Decision decision) {
         RandomGenerator random =
                 stageIndex == 0 ? new SplittableRandom(layout.getPlan().getSeed()) : decision.getRandom();
-        int[] candidates = streamDrawable().filter(usable).toArray();
+        int[] candidates = streamDrawable(schedule).filter(usable).toArray();
         int missingCount =
                 stageIndex == stage.getIndex() ? countReplacements(schedule) : countMissingCanaries(schedule);
         // A start cannot wait for the end of a freeze, so it draws fewer canaries if it must.
@@ -247,7 +251,7 @@ public final class Stages {
             return Draw.drawHoldback(layout, candidates, missingCount, this::hasCanaryAtSite, random);
         }
         // Idle cohorts must not push a stage of up to half of the fleet beyond equal arms.
-        int maxCount = schedule.getStage().getFraction() <= 0.5 ? (candidates.length + 1) / 2 : candidates.length - 1;
+        int maxCount = schedule.getPoolFraction() <= 0.5 ? (candidates.length + 1) / 2 : candidates.length - 1;
         return Optional.of(Draw.drawCount(layout, candidates, Math.min(maxCount, missingCount), random));
     }
 
@@ -296,17 +300,23 @@ public final class Stages {
 
     private int countMissingCanaries(StageSchedule schedule) {
         double remainingShare = (double) layout.streamCohorts()
+                        .filter(schedule::isInPool)
                         .filter(cohort -> !assignments.isExcluded(cohort))
                         .count()
-                / layout.getCohortCount();
-        return (int) Math.ceil(schedule.getCanaryCount() * remainingShare)
+                / schedule.getPoolSize();
+        return (int) Math.ceil(schedule.getPoolCanaryCount() * remainingShare)
                 - (int) layout.streamCohorts()
+                        .filter(schedule::isInPool)
                         .filter(cohort -> assignments.isCanary(cohort) && !assignments.isExcluded(cohort))
                         .count();
     }
 
-    private IntStream streamDrawable() {
-        return streamControls().filter(cohort -> !scheduler.isInProbedScope(cohort));
+    private IntStream streamDrawable(StageSchedule schedule) {
+        return streamControls(schedule).filter(cohort -> !scheduler.isInProbedScope(cohort));
+    }
+
+    private IntStream streamControls(StageSchedule schedule) {
+        return streamControls().filter(schedule::isInPool);
     }
 
     private IntStream streamControls() {

@@ -39,7 +39,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One seed: a safety phase with random commands under random faults, then a liveness phase, then the history check. A {@link StaleRevertRun} with the same seed follows, for every third seed a {@link RestoreRun}, for every fourth a {@link SiteOutageRun}, and for every fifth a {@link GateCountRun}. Every fourth seed repeats its own run and its restore with three components. Every eighth repeats its own run with {@link VirtualHolds}, and another eighth with {@link VirtualDownloads}. */
+/** One seed: a safety phase with random commands under random faults, then a liveness phase, then the history check. A {@link StaleRevertRun} with the same seed follows, for every third seed a {@link RestoreRun}, for every fourth a {@link SiteOutageRun}, for every fifth a {@link GateCountRun}, and for every sixth a {@link LabeledStageRun}. Every fourth seed repeats its own run and its restore with three components. Every eighth repeats its own run with {@link VirtualHolds}, and another eighth with {@link VirtualDownloads}. */
 public final class SeedRun {
     private static final Logger LOG = LoggerFactory.getLogger(SeedRun.class);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
@@ -52,6 +52,7 @@ public final class SeedRun {
     private static final int REGION_SEED_INTERVAL = 3;
     private static final int RESTORE_SEED_INTERVAL = 3;
     private static final int GATE_COUNT_SEED_INTERVAL = 5;
+    private static final int LABEL_SEED_INTERVAL = 6;
     private static final int ROTATION_SEED_INTERVAL = 7;
     private static final int COMPONENT_SEED_INTERVAL = 4;
     private static final int REQUIREMENT_SEED_INTERVAL = 8;
@@ -111,6 +112,9 @@ public final class SeedRun {
             }
             if (seed % GATE_COUNT_SEED_INTERVAL == 0) {
                 otherFailures.addAll(GateCountRun.runSeed(seed));
+            }
+            if (seed % LABEL_SEED_INTERVAL == 4) {
+                otherFailures.addAll(LabeledStageRun.runSeed(seed));
             }
             if (seed % COMPONENT_SEED_INTERVAL == 1) {
                 otherFailures.addAll(runWithComponents(seed).failures());

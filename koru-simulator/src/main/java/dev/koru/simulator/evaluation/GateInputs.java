@@ -22,9 +22,8 @@ public final class GateInputs {
 
     private GateInputs() {}
 
-    public static OfflineGate createGate(FleetModel model, long startMillis) {
-        FleetLayout layout = model.getLayout();
-        List<GateCohort> cohorts = layout.getCohorts().stream()
+    private static List<GateCohort> listGateCohorts(FleetLayout layout) {
+        return layout.getCohorts().stream()
                 .map(cohort -> new GateCohort(
                         cohort.index(),
                         cohort.siteIndex(),
@@ -33,6 +32,11 @@ public final class GateInputs {
                         cohort.robotCount(),
                         layout.getLabels(cohort)))
                 .toList();
+    }
+
+    public static OfflineGate createGate(FleetModel model, long startMillis) {
+        FleetLayout layout = model.getLayout();
+        List<GateCohort> cohorts = listGateCohorts(layout);
         int[] cohortIdByRobot = IntStream.range(0, layout.getRobotCount())
                 .map(layout::getCohortIndex)
                 .toArray();
@@ -69,7 +73,8 @@ public final class GateInputs {
                 .setCandidateModelId(CANDIDATE_MODEL_ID)
                 .addAllStages(GateConversions.toGateStages(
                         rollout.stages(),
-                        model.getLayout().getSites().stream().map(Site::name).toList()))
+                        model.getLayout().getSites().stream().map(Site::name).toList(),
+                        listGateCohorts(model.getLayout())))
                 .addAllMetrics(BuiltInMetrics.ALL)
                 .addAllMetrics(defineCustomMetrics(model.getMetrics()))
                 .setWarmUpMillis(rollout.warmUpSeconds() * 1_000L)

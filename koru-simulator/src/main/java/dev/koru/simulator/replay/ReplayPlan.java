@@ -77,8 +77,8 @@ public record ReplayPlan(
                 StageSpec.of(100, false, null));
         return GateSpec.newBuilder()
                 .setCandidateModelId(getModelId())
-                .addAllStages(
-                        GateConversions.toGateStages(canaryFraction < 1 ? stages : stages.subList(0, 1), List.of()))
+                .addAllStages(GateConversions.toGateStages(
+                        canaryFraction < 1 ? stages : stages.subList(0, 1), List.of(), List.of()))
                 .addAllMetrics(BuiltInMetrics.ALL)
                 .addAllMetrics(defineCustomMetrics())
                 .addAllCriticalEvents(
