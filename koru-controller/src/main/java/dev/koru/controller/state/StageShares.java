@@ -17,6 +17,8 @@ public final class StageShares {
     private static final double TOLERANCE = 1e-9;
 
     /**
+     * The width of one stage.
+     *
      * @param percent the expected share of all target cohorts that are canaries, without pilot sites
      * @param poolCohortIds the target cohorts that have the stage's labels; empty for a stage without labels
      * @param poolCanaryCount how many of those are canaries
