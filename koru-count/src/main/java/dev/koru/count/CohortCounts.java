@@ -445,6 +445,7 @@ public final class CohortCounts {
                 retained.add(model);
             } else if (model.hasGatewayCounts()) {
                 model.clearStoredCounts();
+                fleet.gatewayGauges.markChanged(id);
                 retained.add(model);
             }
         }

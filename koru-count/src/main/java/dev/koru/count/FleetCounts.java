@@ -26,6 +26,7 @@ public final class FleetCounts {
     final SumTable sums;
     final CriticalMetrics criticalMetrics = new CriticalMetrics();
     final ModelCounts emptyModel = new ModelCounts(this, -1, ModelCounts.RETIRED_MODEL_ID);
+    final GatewayGauges gatewayGauges = new GatewayGauges(this);
     long version;
 
     /** Whether stale data is added to the {@link LateCounts}. */
@@ -41,7 +42,6 @@ public final class FleetCounts {
 
     private final Map<Integer, PartitionStream> partitions = new HashMap<>();
     private final CounterMerger merger = new CounterMerger(this);
-    private final GatewayGauges gatewayGauges = new GatewayGauges(this);
     private long nextExpiryMillis = Long.MIN_VALUE;
     private long timeMillis;
     private long skippedMillis;
@@ -127,7 +127,7 @@ public final class FleetCounts {
             partition.delayed = partitionIds.contains(id);
             partition.delayedMillis = partition.delayed ? timeMillis : partition.delayedMillis;
         });
-        gatewayGauges.applyGauges(id -> getCohort(id).isPublished() ? isDelayed(id) : isInSilentPartition.test(id));
+        gatewayGauges.applyGauges(cohortIds -> retainDelayedCohorts(cohortIds, isInSilentPartition));
         if (timeMillis >= nextExpiryMillis) {
             nextExpiryMillis = timeMillis + EXPIRY_PERIOD_MILLIS;
             partitions.values().forEach(partition -> merger.removeExpiredCounters(partition, partition.delayedMillis));
@@ -144,6 +144,17 @@ public final class FleetCounts {
             }
         }
         return false;
+    }
+
+    private void retainDelayedCohorts(BitSet cohortIds, IntPredicate isInSilentPartition) {
+        BitSet unpublishedIds = (BitSet) cohortIds.clone();
+        for (PartitionStream partition : partitions.values()) {
+            partition.clearCohortIds(unpublishedIds);
+            if (!partition.delayed) {
+                partition.clearCohortIds(cohortIds);
+            }
+        }
+        unpublishedIds.stream().forEach(id -> cohortIds.set(id, isInSilentPartition.test(id)));
     }
 
     /** Returns whether {@link #setDelayedPartitions} has selected the cohort's partition. */

@@ -88,6 +88,11 @@ final class PartitionStream {
         return cohortIds.get(cohortId);
     }
 
+    /** Clears the bits of the partition's cohorts in {@code ids}. */
+    void clearCohortIds(BitSet ids) {
+        ids.andNot(cohortIds);
+    }
+
     IntStream streamCohortIds() {
         return cohortIds.stream();
     }
