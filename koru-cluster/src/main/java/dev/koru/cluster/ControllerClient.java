@@ -108,6 +108,14 @@ public final class ControllerClient {
                 .toList();
     }
 
+    /** Like {@link #listWritableConnections}, without the replicas whose gates have a backlog of the partitions' updates. */
+    public List<Connection<ControllerRequest>> listCountReceivers() {
+        return replicas.values().stream()
+                .filter(replica -> !replica.congested && replica.connection.isWritable())
+                .map(replica -> replica.connection)
+                .toList();
+    }
+
     /** Returns true if a controller leader answered a heartbeat during the last 3 s. */
     public boolean isLeaderReachable() {
         return eventLoop.getTimeMillis() < leaderContactDeadlineMillis;
@@ -150,6 +158,7 @@ public final class ControllerClient {
                 .setMaxFeatureLevel(FeatureLevels.MAX_SUPPORTED);
         private long lastMessageMillis = eventLoop.getTimeMillis();
         private boolean leader;
+        private boolean congested;
         private ByteString receivedChunks = ByteString.EMPTY;
 
         Replica(NodeAddress address) {
@@ -198,6 +207,7 @@ public final class ControllerClient {
             }
             if (response.hasHeartbeat()) {
                 heartbeat.setEchoedTimeMillis(response.getHeartbeat().getTimeMillis());
+                congested = response.getHeartbeat().getCongested();
             }
             if (response.hasViewUpdate()) {
                 replicaView = replicaView.applyUpdate(response.getViewUpdate()).shareSections(view);

@@ -450,6 +450,7 @@ public final class CohortCounts {
             }
         }
         models = retained.toArray(ModelCounts[]::new);
+        fleet.recordWorkingCountChange(id);
     }
 
     private ModelCounts addModel(long modelId) {

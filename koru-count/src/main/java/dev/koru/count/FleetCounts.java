@@ -40,6 +40,9 @@ public final class FleetCounts {
     /** The version of each cohort's latest change, so that an update visits only the cohorts that it lists. */
     private long[] versionsById = {};
 
+    /** See {@link #getWorkingCountVersion}. */
+    private int[] workingCountVersionsById = {};
+
     private final Map<Integer, PartitionStream> partitions = new HashMap<>();
     private final CounterMerger merger = new CounterMerger(this);
     private long nextExpiryMillis = Long.MIN_VALUE;
@@ -194,6 +197,7 @@ public final class FleetCounts {
         if (cohortId >= cohortsById.length) {
             cohortsById = Arrays.copyOf(cohortsById, cohortId + 1 + cohortId / 4);
             versionsById = Arrays.copyOf(versionsById, cohortsById.length);
+            workingCountVersionsById = Arrays.copyOf(workingCountVersionsById, cohortsById.length);
         }
         CohortCounts cohort = cohortsById[cohortId];
         if (cohort == null) {
@@ -201,6 +205,14 @@ public final class FleetCounts {
             cohortsById[cohortId] = cohort;
         }
         return cohort;
+    }
+
+    /**
+     * Returns a number that changes with the working robots of any model of a cohort that {@link #getCohort} has returned. It is 0 until the
+     * first one works. A pass over many cohorts reads these from one array, and the robots of each after several cache misses.
+     */
+    public int getWorkingCountVersion(int cohortId) {
+        return workingCountVersionsById[cohortId];
     }
 
     /** Returns the sums whose {@link MetricSums#getOffset} is {@code offset}. */
@@ -254,6 +266,10 @@ public final class FleetCounts {
     long recordChange(int cohortId) {
         versionsById[cohortId] = ++version;
         return version;
+    }
+
+    void recordWorkingCountChange(int cohortId) {
+        workingCountVersionsById[cohortId]++;
     }
 
     void retainCohorts(BitSet cohortIds) {

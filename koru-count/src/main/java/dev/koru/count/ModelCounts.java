@@ -270,6 +270,9 @@ public final class ModelCounts {
         if (gauge == RobotGauge.WORKING) {
             workingSeconds = getWorkingSeconds();
             updatedMillis = fleet.getTimeMillis();
+            if (change != 0) {
+                fleet.recordWorkingCountChange(cohortId);
+            }
         }
         robotCounts[gauge.ordinal()] += change;
         int workingCount = getRobotCount(RobotGauge.WORKING);

@@ -1,6 +1,5 @@
 package dev.koru.controller.gate;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.rollout.Explanation;
@@ -37,8 +36,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a gate for each active or watched rollout. Followers run the tests too, so a new leader already has the evidence.
@@ -46,8 +43,6 @@ import org.slf4j.LoggerFactory;
  * timeout. Futures complete there.
  */
 public final class GateRunner {
-    private static final Logger LOG = LoggerFactory.getLogger(GateRunner.class);
-
     /** The gates also run whenever counts arrive. */
     private static final Duration REVIEW_PERIOD = Duration.ofMillis(50);
 
@@ -62,6 +57,7 @@ public final class GateRunner {
     private final RollbackWarmUp warmUp;
     private final CounterReceiver counterReceiver;
     private final ReadPartitions readPartitions;
+    private final UpdateQueue updates;
     private ControllerState adoptedState = ControllerState.getDefaultInstance();
     private boolean stageAdopted;
 
@@ -82,6 +78,7 @@ public final class GateRunner {
                 new PartitionTracker(gateLoop));
         counterReceiver = new CounterReceiver(inputs, gateLoop);
         readPartitions = new ReadPartitions(gateLoop);
+        updates = new UpdateQueue(environment.createEventLoop("controller-counts"), gateLoop, this::applyCounts);
     }
 
     /** Thread-safe. */
@@ -102,7 +99,12 @@ public final class GateRunner {
         long dataTimeMillis = sentTimeMillis - Integer.toUnsignedLong(update.getDataAgeMillis());
         partitions.recordUpdate(update, dataTimeMillis);
         inputs.replica().captureRole();
-        gateLoop.execute(() -> applyCounts(update, sentTimeMillis, dataTimeMillis));
+        updates.addUpdate(update, sentTimeMillis, dataTimeMillis);
+    }
+
+    /** Returns whether the gates are so far behind that the partitions must pause their updates. */
+    public boolean isCongested() {
+        return updates.isCongested();
     }
 
     /** Applies a gateway's {@code batch} without using the replica's event loop, and then passes on the receipt. Thread-safe. */
@@ -221,35 +223,32 @@ public final class GateRunner {
         }
     }
 
-    private void applyCounts(PartitionUpdate update, long sentTimeMillis, long dataTimeMillis) {
-        try {
-            CountUpdate counts = CountUpdate.parseFrom(update.getCounts());
-            if (counts.hasReferenceClock()) {
-                observeReference(
-                        GateClock.SourceKind.PARTITION,
-                        Integer.toString(update.getPartitionId()),
-                        counts.getReferenceClock(),
-                        sentTimeMillis);
-            }
-            boolean reopensGates = inputs.counts().replacesProvisionalCounts(counts);
-            if (reopensGates) {
-                closeGates();
-            }
-            inputs.counts()
-                    .applyUpdate(
-                            update.getPartitionId(),
-                            update.getGeneration(),
-                            counts,
-                            inputs.clock().getTimeMillis(),
-                            gateLoop.getTimeMillis() - sentTimeMillis);
-            inputs.partitions().recordUpdate(update, dataTimeMillis);
-            if (reopensGates) {
-                adoptState(adoptedState);
-            }
-            scheduleReview();
-        } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
-            LOG.warn("Ignoring malformed counts of partition {}: {}", update.getPartitionId(), e.getMessage());
+    private void applyCounts(UpdateQueue.Entry entry) {
+        PartitionUpdate update = entry.update();
+        CountUpdate counts = entry.counts();
+        if (counts.hasReferenceClock()) {
+            observeReference(
+                    GateClock.SourceKind.PARTITION,
+                    Integer.toString(update.getPartitionId()),
+                    counts.getReferenceClock(),
+                    entry.sentTimeMillis());
         }
+        boolean reopensGates = inputs.counts().replacesProvisionalCounts(counts);
+        if (reopensGates) {
+            closeGates();
+        }
+        inputs.counts()
+                .applyUpdate(
+                        update.getPartitionId(),
+                        update.getGeneration(),
+                        counts,
+                        inputs.clock().getTimeMillis(),
+                        gateLoop.getTimeMillis() - entry.sentTimeMillis());
+        inputs.partitions().recordUpdate(update, entry.dataTimeMillis());
+        if (reopensGates) {
+            adoptState(adoptedState);
+        }
+        scheduleReview();
     }
 
     private void observeReference(

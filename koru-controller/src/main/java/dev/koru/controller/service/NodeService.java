@@ -279,6 +279,7 @@ public final class NodeService {
         session.sendResponse(ControllerResponse.newBuilder()
                 .setHeartbeat(ControllerHeartbeat.newBuilder()
                         .setLeader(replica.isLeader())
+                        .setCongested(gateRunner.isCongested())
                         .setTimeMillis(replica.getEventLoop().getTimeMillis()))
                 .build());
     }

@@ -153,6 +153,10 @@ public final class EdgeNode implements ControllerClient.Listener {
         eventLoop.execute(() -> client.broadcast(request.build()));
     }
 
+    public int countUpdateReceivers() {
+        return client.listCountReceivers().size();
+    }
+
     public long requestConfirmation() {
         broadcast(ControllerRequest.newBuilder()
                 .setConfirmationRequest(ConfirmationRequest.newBuilder().setRequestId(++requestCount)));

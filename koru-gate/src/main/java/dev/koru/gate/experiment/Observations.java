@@ -39,9 +39,13 @@ public final class Observations {
     // Reading a cohort's counts misses the CPU cache several times, so a tick reads its work only once.
     private final long[] cachedTickNumbers;
     private final double[] cachedSeconds;
-    private final int[] cachedWorkingCounts;
     private long tickNumber;
     private boolean inTick;
+
+    // The working robots change rarely, so they stay cached until their version does.
+    private final int[] workingCountVersions;
+    private final int[] workingCounts;
+    private final int[] candidateWorkingCounts;
 
     public Observations(Layout layout, FleetCounts counts) {
         this.layout = layout;
@@ -53,7 +57,9 @@ public final class Observations {
                 .mapToInt(cohort -> cohort.getSums().getOffset())
                 .toArray();
         cachedTickNumbers = new long[cohorts.length];
-        cachedWorkingCounts = new int[cohorts.length];
+        workingCountVersions = new int[cohorts.length];
+        workingCounts = new int[cohorts.length];
+        candidateWorkingCounts = new int[cohorts.length];
         cachedSeconds = new double[2 * cohorts.length];
         candidateModelId = layout.getSpec().getCandidateModelId();
         denseBaselines = Arrays.stream(layout.listDenseMetrics())
@@ -143,7 +149,6 @@ public final class Observations {
     public double getWorkingSeconds(int cohort, boolean candidateOnly) {
         if (!isCached(cohort)) {
             cachedTickNumbers[cohort] = tickNumber;
-            cachedWorkingCounts[cohort] = cohorts[cohort].getRobotCount(RobotGauge.WORKING);
             boolean known = cohorts[cohort].isKnown();
             cachedSeconds[2 * cohort] = known ? cohorts[cohort].getWorkingSeconds() : Double.NaN;
             cachedSeconds[2 * cohort + 1] = known ? getCandidate(cohort).getWorkingSeconds() : Double.NaN;
@@ -152,7 +157,13 @@ public final class Observations {
     }
 
     public int getWorkingCount(int cohort) {
-        return isCached(cohort) ? cachedWorkingCounts[cohort] : cohorts[cohort].getRobotCount(RobotGauge.WORKING);
+        updateWorkingCounts(cohort);
+        return workingCounts[cohort];
+    }
+
+    public int getCandidateWorkingCount(int cohort) {
+        updateWorkingCounts(cohort);
+        return candidateWorkingCounts[cohort];
     }
 
     /** Returns how many of the cohort's robots usually work: in its history, or in the last hour if that is more. */
@@ -174,6 +185,15 @@ public final class Observations {
                         .mapToDouble(cohort -> getWorkingCount(cohort) - getUsualWorkingCount(cohort) / 2)
                         .sum()
                 > 0;
+    }
+
+    private void updateWorkingCounts(int cohort) {
+        int version = counts.getWorkingCountVersion(layout.getCohortId(cohort));
+        if (workingCountVersions[cohort] != version) {
+            workingCountVersions[cohort] = version;
+            workingCounts[cohort] = cohorts[cohort].getRobotCount(RobotGauge.WORKING);
+            candidateWorkingCounts[cohort] = getCandidate(cohort).getRobotCount(RobotGauge.WORKING);
+        }
     }
 
     private boolean isCached(int cohort) {

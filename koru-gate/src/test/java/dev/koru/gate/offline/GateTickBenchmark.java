@@ -1,8 +1,6 @@
 package dev.koru.gate.offline;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.count.FleetCounts;
-import dev.koru.count.proto.CountUpdate;
 import dev.koru.gate.design.Planner;
 import dev.koru.gate.rollout.Gate;
 import dev.koru.gate.state.Conditions;
@@ -48,7 +46,7 @@ public final class GateTickBenchmark {
                 SavedRollout.createInitial());
     }
 
-    public static void main(String[] arguments) throws InvalidProtocolBufferException {
+    public static void main(String[] arguments) {
         List<String> words = List.of(arguments).subList(3, arguments.length);
         // Like a server's warm-up, this loads the classes. The first rollout then has little compiled code.
         for (int cohortCount : new int[] {400, Integer.parseInt(arguments[0]), Integer.parseInt(arguments[0])}) {
@@ -58,7 +56,7 @@ public final class GateTickBenchmark {
         }
     }
 
-    private void runRollout(int stageIndex, boolean leader, boolean cut) throws InvalidProtocolBufferException {
+    private void runRollout(int stageIndex, boolean leader, boolean cut) {
         while (cluster.getTimeMillis() < StormFleet.START_MILLIS + 6000) {
             applyInput(cluster.runTick(1));
         }
@@ -78,8 +76,7 @@ public final class GateTickBenchmark {
     }
 
     /** Ends early at a rollback. */
-    private void runPhase(String name, Gate gate, double ratio, long durationMillis, boolean leader)
-            throws InvalidProtocolBufferException {
+    private void runPhase(String name, Gate gate, double ratio, long durationMillis, boolean leader) {
         long startMillis = cluster.getTimeMillis();
         List<Double> tickMillis = new ArrayList<>();
         updateMillis = 0;
@@ -125,8 +122,7 @@ public final class GateTickBenchmark {
                 maxBacklogMillis);
     }
 
-    private Optional<GateStep> runGateTick(Gate gate, StormCluster.Input input, boolean leader)
-            throws InvalidProtocolBufferException {
+    private Optional<GateStep> runGateTick(Gate gate, StormCluster.Input input, boolean leader) {
         applyInput(input);
         if (leader) {
             return gate.decide(cluster.getTimeMillis(), CONDITIONS, random.nextLong());
@@ -135,13 +131,11 @@ public final class GateTickBenchmark {
         return Optional.empty();
     }
 
-    private void applyInput(StormCluster.Input input) throws InvalidProtocolBufferException {
+    private void applyInput(StormCluster.Input input) {
         counts.advanceTime(cluster.getTimeMillis());
         input.counters().forEach(counters -> counts.addCounters(counters, 0));
         double startMillis = readCpuMillis();
-        if (input.update().length > 0) {
-            counts.applyUpdate(input.partitionId(), CountUpdate.parseFrom(input.update()), cluster.getTimeMillis());
-        }
+        input.update().ifPresent(update -> counts.applyUpdate(input.partitionId(), update, cluster.getTimeMillis()));
         double updatedMillis = readCpuMillis();
         updateMillis += updatedMillis - startMillis;
         input.gauges().forEach(gauges -> counts.setGatewayGauges("gateway", gauges));

@@ -1,5 +1,7 @@
 package dev.koru.gate.offline;
 
+import dev.koru.count.proto.CountUpdate;
+import java.util.Optional;
 import dev.koru.count.ActivationTracker;
 import dev.koru.count.CountedCohort;
 import dev.koru.count.PartitionCounter;
@@ -41,7 +43,7 @@ final class StormCluster {
     /** The input of one tick. {@code gauges} are keyed by their shard indexes alone. */
     record Input(
             int partitionId,
-            byte[] update,
+            Optional<CountUpdate> update,
             List<RobotCounters> counters,
             List<RobotGauges> gauges,
             Set<Integer> delayedPartitionIds) {}
@@ -135,19 +137,19 @@ final class StormCluster {
     }
 
     /** The result is empty while the partition has no leader. */
-    private byte[] publishCounts(int partitionId) {
+    private Optional<CountUpdate> publishCounts(int partitionId) {
         PartitionCounter partition = partitions[partitionId];
         long sinceCutMillis = nowMillis - cutMillis;
         if (partitionId % REGION_COUNT == 0 && sinceCutMillis >= 0 && sinceCutMillis < ELECTION_MILLIS) {
             publishedVersions[partitionId] = 0;
-            return new byte[0];
+            return Optional.empty();
         }
         if (sinceCutMillis < 0 || sinceCutMillis >= TIMEOUT_MILLIS) {
             partition.advanceWatermark(nowMillis);
         }
-        byte[] update = partition.createUpdate(publishedVersions[partitionId]).toByteArray();
+        CountUpdate update = partition.createUpdate(publishedVersions[partitionId]);
         publishedVersions[partitionId] = partition.getVersion();
-        return update;
+        return Optional.of(update);
     }
 
     private List<RobotGauges> collectGauges() {

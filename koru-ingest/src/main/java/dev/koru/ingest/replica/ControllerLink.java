@@ -70,7 +70,7 @@ public final class ControllerLink {
         currentViewDeadlineMillis = leaderReachable && nowMillis >= catchUpEndMillis
                 ? nowMillis + MAX_POLL_INTERVAL_MILLIS
                 : Long.MIN_VALUE;
-        writableConnections = client.listWritableConnections();
+        writableConnections = client.listCountReceivers();
     }
 
     /** Returns the latest view, or empty until the first one arrives. */

@@ -1,7 +1,6 @@
 package dev.koru.gate.detector.canary;
 
 import dev.koru.count.IncidentKind;
-import dev.koru.count.RobotGauge;
 import dev.koru.gate.design.StageSchedule;
 import dev.koru.gate.detector.Cusum;
 import dev.koru.gate.detector.Detector;
@@ -288,7 +287,7 @@ public final class RateRule extends Detector {
             test.rateExpiryMillis = nowMillis + RATE_LIFETIME_MILLIS;
             test.rate = Arrays.stream(layout.getMembers(test.scope))
                     .mapToDouble(cohort -> getDebouncedRate(test.metric, cohort)
-                            * context.observations.getCandidate(cohort).getRobotCount(RobotGauge.WORKING))
+                            * context.observations.getCandidateWorkingCount(cohort))
                     .sum();
         }
         double bestStrength = MIN_STRENGTH;

@@ -1,6 +1,5 @@
 package dev.koru.gate.detector.canary;
 
-import dev.koru.count.RobotGauge;
 import dev.koru.gate.detector.Detector;
 import dev.koru.gate.detector.ShareCusum;
 import dev.koru.gate.state.Finding;
@@ -119,7 +118,7 @@ public final class SiteRule extends Detector {
             if (context.assignments.isEligible(cohort)) {
                 double rate = context.baselines.getRate(metric, cohort);
                 candidateRate +=
-                        rate * context.observations.getCandidate(cohort).getRobotCount(RobotGauge.WORKING);
+                        rate * context.observations.getCandidateWorkingCount(cohort);
                 totalRate += rate * context.observations.getWorkingCount(cohort);
             }
         }

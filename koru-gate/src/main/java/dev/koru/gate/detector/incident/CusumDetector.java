@@ -1,7 +1,6 @@
 package dev.koru.gate.detector.incident;
 
 import dev.koru.count.IncidentKind;
-import dev.koru.count.RobotGauge;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.Tolerances;
 import dev.koru.gate.detector.Cusum;
@@ -164,7 +163,7 @@ public final class CusumDetector extends Detector {
     }
 
     public void checkWorkingCount(int cohort) {
-        if (Math.abs(context.observations.getCandidate(cohort).getRobotCount(RobotGauge.WORKING)
+        if (Math.abs(context.observations.getCandidateWorkingCount(cohort)
                         - workingCounts[cohort])
                 > MAX_IGNORED_WORKING_CHANGE * workingCounts[cohort]) {
             updateCohort(cohort);
@@ -296,7 +295,7 @@ public final class CusumDetector extends Detector {
     private void updateRates(int cohort) {
         readWorkingTime(cohort);
         boolean onCandidate = context.assignments.isOnCandidate(cohort);
-        workingCounts[cohort] = context.observations.getCandidate(cohort).getRobotCount(RobotGauge.WORKING);
+        workingCounts[cohort] = context.observations.getCandidateWorkingCount(cohort);
         if (!context.assignments.isProbed(cohort) && onCandidate) {
             locallyProbedCohorts.clear(cohort);
         }

@@ -1,6 +1,5 @@
 package dev.koru.gate.detector.incident;
 
-import dev.koru.count.RobotGauge;
 import dev.koru.gate.design.Baselines;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.Tolerances;
@@ -96,7 +95,7 @@ public final class ExpectedRates {
         for (int cohort : layout.getMembers(site)) {
             int workingCount = omittedCohorts.get(cohort)
                     ? 0
-                    : context.observations.getCohort(cohort).getRobotCount(RobotGauge.WORKING);
+                    : context.observations.getWorkingCount(cohort);
             for (int signal = 0; signal < rates.length; signal++) {
                 rates[signal] += baselineRates[cohort * rates.length + signal] * workingCount;
             }
@@ -116,7 +115,7 @@ public final class ExpectedRates {
         return Math.min(
                 1,
                 baselineRates[cohort * signals.getCount() + signal]
-                        * context.observations.getCohort(cohort).getRobotCount(RobotGauge.WORKING)
+                        * context.observations.getWorkingCount(cohort)
                         / (getSiteLevel(layout.getSite(cohort)).getBaselineRate(signal) + 1e-30));
     }
 

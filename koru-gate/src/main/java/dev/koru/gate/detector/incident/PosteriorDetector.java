@@ -1,7 +1,6 @@
 package dev.koru.gate.detector.incident;
 
 import dev.koru.count.IncidentKind;
-import dev.koru.count.RobotGauge;
 import dev.koru.gate.detector.Detector;
 import dev.koru.gate.state.Finding;
 import dev.koru.gate.state.RolloutContext;
@@ -527,7 +526,7 @@ public final class PosteriorDetector extends Detector {
 
     private void updateCohort(int cohort) {
         int workingCount = exposedCohorts.get(cohort)
-                ? context.observations.getCandidate(cohort).getRobotCount(RobotGauge.WORKING)
+                ? context.observations.getCandidateWorkingCount(cohort)
                 : 0;
         for (int signal = 0; signal < signalCount; signal++) {
             double rate = workingCount == 0 ? 0 : rates.getToleratedRate(cohort, signal) * workingCount;
