@@ -120,7 +120,9 @@ final class GatewayGauges {
             addChange(
                     gauges.getCohortIds(index),
                     gauges.getModelIds(gauges.getModelIndexes(index)),
-                    sign * (((long) gauges.getReportingCounts(index) << Integer.SIZE) + gauges.getWorkingCounts(index)));
+                    sign
+                            * (((long) gauges.getReportingCounts(index) << Integer.SIZE)
+                                    + gauges.getWorkingCounts(index)));
         }
     }
 
@@ -130,7 +132,8 @@ final class GatewayGauges {
             changes = Arrays.copyOf(changes, (cohortId + 1 + cohortId / 4) * COHORT_FIELD_COUNT);
         }
         int second = first + 2;
-        int slot = changes[first] != modelId && (changes[second] == modelId || changes[first + 1] != 0) ? second : first;
+        int slot =
+                changes[first] != modelId && (changes[second] == modelId || changes[first + 1] != 0) ? second : first;
         if (changes[slot] != modelId) {
             applyChange(slot);
             changes[slot] = modelId;

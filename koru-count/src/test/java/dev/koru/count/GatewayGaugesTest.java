@@ -33,7 +33,10 @@ class GatewayGaugesTest {
                     .toList();
             PartitionCounter partition = new PartitionCounter();
             partition.configure(
-                    ids.stream().map(id -> new CountedCohort(id, 1, List.of(id))).toList(), List.of());
+                    ids.stream()
+                            .map(id -> new CountedCohort(id, 1, List.of(id)))
+                            .toList(),
+                    List.of());
             ids.forEach(id -> partition.addSummary(id, 1, nowMillis, 1000, 1000, 0, 0, 0, 0, 0, 0));
             counts.applyUpdate(partitionId, partition.createUpdate(0), nowMillis);
         }
@@ -115,7 +118,10 @@ class GatewayGaugesTest {
     private static RobotGauges createFullGauges(int robotCount) {
         RobotGauges.Builder gauges = RobotGauges.newBuilder().addModelIds(1);
         for (int id = 0; id < COHORT_COUNT; id++) {
-            gauges.addCohortIds(id).addModelIndexes(0).addReportingCounts(robotCount).addWorkingCounts(robotCount);
+            gauges.addCohortIds(id)
+                    .addModelIndexes(0)
+                    .addReportingCounts(robotCount)
+                    .addWorkingCounts(robotCount);
         }
         return gauges.build();
     }

@@ -1,10 +1,9 @@
 package dev.koru.gate.offline;
 
-import dev.koru.count.proto.CountUpdate;
-import java.util.Optional;
 import dev.koru.count.ActivationTracker;
 import dev.koru.count.CountedCohort;
 import dev.koru.count.PartitionCounter;
+import dev.koru.count.proto.CountUpdate;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.ActivationCounts;
 import dev.koru.protocol.wire.IncidentCounter;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;

@@ -13,6 +13,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Offers the same open-loop load to each system in turn, measures its CPU time and verifies its totals. */
@@ -35,24 +36,10 @@ public final class IngestBenchmark implements Callable<Integer> {
     @Option(names = "--variants", split = ",", description = "The systems to run: ${COMPLETION-CANDIDATES}.")
     private List<Variant> variants = List.of(Variant.values());
 
-    @Option(names = "--robots", description = "The number of robots.")
-    private int robotCount = 42_000;
+    @Mixin
+    private WorkloadOptions workloadOptions = new WorkloadOptions();
 
-    @Option(
-            names = "--reports-per-second",
-            description = "The offered rate of distinct reports. Each robot sends at least one per second.")
-    private int reportsPerSecond = 420_000;
-
-    @Option(names = "--partitions", description = "The number of partitions, each with three replicas.")
-    private int partitionCount = 1;
-
-    @Option(names = "--cohorts-per-site", description = "The number of cohorts at each of the 310 sites.")
-private int cohortsPerSite = 8;
-
-@Option(names = "--named-metrics", description = "Add eight named metrics to each report.")
-private boolean hasNamedMetrics;
-
-@Option(names = "--warmup-seconds", description = "The unmeasured time before each measurement.")
+    @Option(names = "--warmup-seconds", description = "The unmeasured time before each measurement.")
     private int warmupSeconds = 480;
 
     @Option(names = "--seconds", description = "The duration of each measurement.")
@@ -91,7 +78,7 @@ private boolean hasNamedMetrics;
             for (Variant variant : variants) {
                 System.out.println(variant.name().toLowerCase(Locale.ROOT) + "," + (seed + repeat) + ","
                         + runVariant(
-                                variant, new Workload(seed + repeat, robotCount, partitionCount, reportsPerSecond, cohortsPerSite, hasNamedMetrics)));
+                                variant, new Workload(seed + repeat, workloadOptions)));
             }
         }
         return 0;

@@ -70,7 +70,7 @@ final class KafkaSystem implements IngestSystem {
                 servers,
                 Integer.toString(workload.getPartitionCount()),
                 totalsFile.toString());
-        for (int gateway = 0; gateway < Workload.GATEWAY_COUNT; gateway++) {
+        for (int gateway = 0; gateway < workload.getGatewayCount(); gateway++) {
             producers.add(new KafkaProducer<>(
                     Map.of(
                             "bootstrap.servers",

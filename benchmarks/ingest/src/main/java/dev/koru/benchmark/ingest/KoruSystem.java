@@ -1,5 +1,6 @@
 package dev.koru.benchmark.ingest;
 
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.ClusterSettings;
 import com.google.protobuf.ByteString;
 import dev.koru.controller.state.PartitionPlacement;
@@ -26,7 +27,6 @@ import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.ReportCounts;
-import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.Summary;
 import dev.koru.protocol.wire.Topology;
@@ -86,7 +86,7 @@ final class KoruSystem implements IngestSystem {
         ViewUpdate view = ViewUpdate.newBuilder()
                 .setStamp(Stamp.newBuilder().setGeneration(1))
                 .setTopology(topology)
-                .setFleet(workload.getFleet()).setSettings(ClusterSettings.newBuilder().addAllMetrics(workload.listMetrics()))
+                .setFleet(workload.getFleet()).setSettings(ClusterSettings.newBuilder().setFeatureLevel(FeatureLevels.MAX_SUPPORTED).addAllMetrics(workload.listMetrics()))
                 .setAssignments(Assignments.newBuilder()
                         .addStates(DesiredState.getDefaultInstance())
                         .addAllCohortStateIndexes(
@@ -100,7 +100,7 @@ final class KoruSystem implements IngestSystem {
                 .mapToObj(partition -> Stream.generate(() -> new Lanes(
                                 new Lane(new PartitionClient(context, eventLoop, partition)),
                                 new Lane(new PartitionClient(context, eventLoop, partition))))
-                        .limit(Workload.GATEWAY_COUNT)
+                        .limit(workload.getGatewayCount())
                         .toArray(Lanes[]::new))
                 .toArray(Lanes[][]::new);
         for (Lanes[] lanes : lanesByPartition) {
@@ -163,7 +163,7 @@ final class KoruSystem implements IngestSystem {
                     frame.robotId(),
                     frame.block().getBootId(),
                     frame.waitMillis(),
-                    ReportFrame.newBuilder().addSummaries(frame.summary()).build());
+                    frame.summaryFrame());
         }
         return summaries.finishBatch();
     }

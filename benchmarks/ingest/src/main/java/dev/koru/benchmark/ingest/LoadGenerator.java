@@ -27,7 +27,7 @@ final class LoadGenerator {
 
     void offerLoad(int seconds) {
         for (long endTick = tick + (long) seconds * Workload.TICKS_PER_SECOND; tick < endTick; tick++) {
-            List<Workload.GatewayBatch> batches = IntStream.range(0, Workload.GATEWAY_COUNT)
+            List<Workload.GatewayBatch> batches = IntStream.range(0, workload.getGatewayCount())
                     .mapToObj(gateway -> workload.createBatches(tick, gateway))
                     .flatMap(Arrays::stream)
                     .toList();

@@ -1,5 +1,8 @@
 package dev.koru.benchmark.ingest;
 
+import dev.koru.protocol.wire.Stamp;
+import dev.koru.protocol.wire.RobotStatus;
+import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.report.MetricSummaryWriter;
 import dev.koru.protocol.wire.MetricDefinition;
 import dev.koru.protocol.wire.Summary;
@@ -22,12 +25,11 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
- * A seeded report stream as gateways would batch it. Each robot sends one frame per second, at a random phase.
+ * A seeded report stream as gateways would batch it. Each robot sends its frames at a fixed period, with a random phase.
  * Site sizes are skewed, every
  * tenth site reports five times as often as the others, and 1% of the blocks are sent twice.
  */
 final class Workload {
-    static final int GATEWAY_COUNT = 3;
     static final int SITE_COUNT = 310;
     static final int TICK_MILLIS = 100;
     static final int TICKS_PER_SECOND = 1000 / TICK_MILLIS;
@@ -45,11 +47,12 @@ final class Workload {
     }
 
     /** One block of a robot, and how long it waited at the gateway. */
-    record Frame(int robotId, int waitMillis, ReportBlock block, Summary summary) {}
+    record Frame(int robotId, int waitMillis, ReportBlock block, ReportFrame summaryFrame) {}
 
     /** Sums over distinct reports. */
     record Totals(long reportCount, long pickAttemptCount) {}
 
+    private final WorkloadOptions options;
     private final SplittableRandom random;
     private final int partitionCount;
 private final int cohortsPerSite;
@@ -63,10 +66,12 @@ private final FleetTable fleet;
     private long reportCount;
     private long pickAttemptCount;
 
-    Workload(long seed, int robotCount, int partitionCount, int reportsPerSecond, int cohortsPerSite, boolean hasNamedMetrics) {
-this.cohortsPerSite = cohortsPerSite;
-this.hasNamedMetrics = hasNamedMetrics;
-        this.partitionCount = partitionCount;
+    Workload(long seed, WorkloadOptions options) {
+        this.options = options;
+        int robotCount = options.robotCount;
+        cohortsPerSite = options.cohortsPerSite;
+        hasNamedMetrics = options.hasNamedMetrics;
+        partitionCount = options.partitionCount;
         random = new SplittableRandom(seed);
 metricSummary = new MetricSummaryWriter(random);
         FleetTable.Builder builder = FleetTable.newBuilder();
@@ -91,7 +96,7 @@ metricSummary = new MetricSummaryWriter(random);
                 .mapToInt(Integer::intValue)
                 .toArray();
         lastSequences = new long[robotCount];
-        reportsPerWeight = (double) reportsPerSecond
+        reportsPerWeight = (double) options.reportsPerSecond * options.frameSeconds
                 / IntStream.range(0, robotCount).map(this::getWeight).sum();
     }
 
@@ -115,7 +120,11 @@ metricSummary = new MetricSummaryWriter(random);
  return hasNamedMetrics ? NamedMetrics.DEFINITIONS : List.of();
 }
 
-int getPartitionCount() {
+    int getGatewayCount() {
+        return options.gatewayCount;
+    }
+
+    int getPartitionCount() {
         return partitionCount;
     }
 
@@ -124,14 +133,15 @@ int getPartitionCount() {
     }
 
     GatewayBatch[] createBatches(long tick, int gateway) {
+        int frameTickCount = TICKS_PER_SECOND * options.frameSeconds;
         GatewayBatch[] batches = IntStream.range(0, partitionCount)
                 .mapToObj(partition -> new GatewayBatch(gateway, partition, new ArrayList<>()))
                 .toArray(GatewayBatch[]::new);
-        for (int index = (int) (tick % TICKS_PER_SECOND) * GATEWAY_COUNT + gateway;
+        for (int index = (int) (tick % frameTickCount) * getGatewayCount() + gateway;
                 index < arrivalOrder.length;
-                index += TICKS_PER_SECOND * GATEWAY_COUNT) {
+                index += frameTickCount * getGatewayCount()) {
             int robot = arrivalOrder[index];
-            Frame frame = createFrame(robot);
+            Frame frame = createFrame(robot, tick / frameTickCount);
             batches[getSite(robot) % partitionCount]
                     .frames()
                     .addAll(Collections.nCopies(random.nextInt(100) == 0 ? 2 : 1, frame));
@@ -139,7 +149,10 @@ int getPartitionCount() {
         return batches;
     }
 
-    private Frame createFrame(int robot) {
+    private Frame createFrame(int robot, long frameIndex) {
+        int intervalMillis = 1000 * options.frameSeconds;
+        long switchFrameCount = options.switchSeconds == 0 ? Long.MAX_VALUE : Math.max(3, options.switchSeconds / options.frameSeconds);
+        long modelId = MODEL_ID + frameIndex / switchFrameCount % 2;
         int blockCount = Math.max(1, (int) (reportsPerWeight * getWeight(robot) + random.nextDouble()));
         MetricNames names = hasNamedMetrics ? NamedMetrics.NAMES : MetricNames.EMPTY;
         ByteArrayOutputStream encoded = new ByteArrayOutputStream();
@@ -148,17 +161,17 @@ int getPartitionCount() {
                 .setFirstReportSequence(lastSequences[robot] + 1)
                 .setReportCount(blockCount)
                 .setSiteId(getSite(robot))
-                .setModelId(MODEL_ID)
+                .setModelId(modelId)
                 .setAgeMillis(random.nextInt(100))
-                .setIntervalMillis(1000)
-                .setWorkingMillis(1000);
+                .setIntervalMillis(intervalMillis)
+                .setWorkingMillis(intervalMillis);
         for (int index = 0; index < blockCount; index++) {
             HealthReport report = new HealthReport(
-                            1000 / blockCount + random.nextInt(3),
+                            intervalMillis / blockCount + random.nextInt(3),
                             true,
-                            random.nextInt(20) == 0 ? 1 : 0,
+                            random.nextInt(options.reportsPerTakeover) == 0 ? 1 : 0,
                             0,
-                            random.nextInt(400) == 0 ? 1 : 0,
+                            random.nextInt(20 * options.reportsPerTakeover) == 0 ? 1 : 0,
                             0,
                             random.nextInt(6) == 0 ? 1 : 0,
                             hasNamedMetrics ? NamedMetrics.drawReadings(random) : List.of());
@@ -177,12 +190,33 @@ int getPartitionCount() {
                 .setFirstSequence(summary.getFirstReportSequence())
                 .setReportCount(blockCount)
                 .setSiteId(getSite(robot))
-                .setModelId(MODEL_ID)
+                .setModelId(modelId)
                 .setAgeMillis(summary.getAgeMillis())
                 .setMetricNames(names.encoded())
                 .setReports(ByteString.copyFrom(encoded.toByteArray()))
                 .build();
-        return new Frame(robot, random.nextInt(TICK_MILLIS), block, summary.build());
+        ReportFrame.Builder frame = ReportFrame.newBuilder().addSummaries(summary);
+        if (options.switchSeconds > 0 && frameIndex % switchFrameCount < 3) {
+            frame.setStatus(createStatus(frameIndex, modelId, frameIndex % switchFrameCount * intervalMillis));
+        }
+        return new Frame(robot, random.nextInt(TICK_MILLIS), block, frame.build());
+    }
+
+    private static RobotStatus createStatus(long frameIndex, long modelId, long runningMillis) {
+        RobotStatus.Builder status = RobotStatus.newBuilder()
+                .setSequence(frameIndex + 1)
+                .setRunningModelId(modelId)
+                .setKnownGoodModelId(MODEL_ID)
+                .setConfirmedStamp(Stamp.newBuilder().setGeneration(1))
+                .setAgentVersion("benchmark")
+                .setSupportsComponents(true);
+        status.getActivationLogBuilder()
+                .addPeriodsBuilder()
+                .setModelId(modelId)
+                .setAgeMillis(runningMillis)
+                .setDurationMillis(runningMillis)
+                .setOpen(true);
+        return status.build();
     }
 
     private int getSite(int robot) {

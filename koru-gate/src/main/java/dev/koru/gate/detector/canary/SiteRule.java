@@ -117,8 +117,7 @@ public final class SiteRule extends Detector {
         for (int cohort : layout.getMembers(site)) {
             if (context.assignments.isEligible(cohort)) {
                 double rate = context.baselines.getRate(metric, cohort);
-                candidateRate +=
-                        rate * context.observations.getCandidateWorkingCount(cohort);
+                candidateRate += rate * context.observations.getCandidateWorkingCount(cohort);
                 totalRate += rate * context.observations.getWorkingCount(cohort);
             }
         }

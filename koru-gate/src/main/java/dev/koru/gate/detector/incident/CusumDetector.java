@@ -163,8 +163,7 @@ public final class CusumDetector extends Detector {
     }
 
     public void checkWorkingCount(int cohort) {
-        if (Math.abs(context.observations.getCandidateWorkingCount(cohort)
-                        - workingCounts[cohort])
+        if (Math.abs(context.observations.getCandidateWorkingCount(cohort) - workingCounts[cohort])
                 > MAX_IGNORED_WORKING_CHANGE * workingCounts[cohort]) {
             updateCohort(cohort);
         }

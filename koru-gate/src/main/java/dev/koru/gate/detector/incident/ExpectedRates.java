@@ -93,9 +93,7 @@ public final class ExpectedRates {
         level.updateShiftLevels(context.getTimeSeconds());
         double[] rates = new double[signals.getCount()];
         for (int cohort : layout.getMembers(site)) {
-            int workingCount = omittedCohorts.get(cohort)
-                    ? 0
-                    : context.observations.getWorkingCount(cohort);
+            int workingCount = omittedCohorts.get(cohort) ? 0 : context.observations.getWorkingCount(cohort);
             for (int signal = 0; signal < rates.length; signal++) {
                 rates[signal] += baselineRates[cohort * rates.length + signal] * workingCount;
             }

@@ -525,9 +525,7 @@ public final class PosteriorDetector extends Detector {
     }
 
     private void updateCohort(int cohort) {
-        int workingCount = exposedCohorts.get(cohort)
-                ? context.observations.getCandidateWorkingCount(cohort)
-                : 0;
+        int workingCount = exposedCohorts.get(cohort) ? context.observations.getCandidateWorkingCount(cohort) : 0;
         for (int signal = 0; signal < signalCount; signal++) {
             double rate = workingCount == 0 ? 0 : rates.getToleratedRate(cohort, signal) * workingCount;
             double change = rate - table.getRate(getCell(cohort, signal));
