@@ -39,6 +39,7 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
     private volatile LogStatus status = UNLOADED_STATUS;
     private @Nullable ReplicaDriver<R> driver;
     private List<String> desiredNodes = List.of();
+    private boolean toleratesPauses;
     private int waitingTickCount;
     private @Nullable LogPosition overridePosition;
     /** Positive while a superseded replica applies its log, which it does without ticks or messages before it halts. */
@@ -82,6 +83,12 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
     public CompletableFuture<LogPosition> confirmLeadership() {
         Leader leader = getLeader();
         return driver == null || leader == null ? refuseAsFollower() : driver.confirmLeadership(leader);
+    }
+
+    @Override
+    public void setPauseTolerance(boolean enabled) {
+        toleratesPauses = enabled;
+        applySettings();
     }
 
     @Override
@@ -308,6 +315,7 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
     private void applySettings() {
         if (driver != null) {
             driver.getNode().setDesiredNodes(desiredNodes);
+            driver.getNode().setPauseTolerance(toleratesPauses);
             if (overridePosition != null) {
                 boolean isComparable =
                         overridePosition.generation() == driver.getNode().getGeneration();

@@ -36,6 +36,12 @@ public interface ReplicatedLog<R> {
     void setDesiredNodes(List<String> nodeNames);
 
     /**
+     * Sets whether the election timeout is as long as after the longest pause of a leader, 900 to 1,200 ms. The first long pause then
+     * causes no election, and the failover of a silent leader takes 600 ms longer. The value is neither stored nor replicated.
+     */
+    void setPauseTolerance(boolean enabled);
+
+    /**
      * Starts a leadership transfer. Proposals are refused until it succeeds or an election timeout elapses.
      *
      * @return false if this replica is not the leader or {@code nodeName} is not another active, reachable voter

@@ -57,6 +57,29 @@ class WideAreaTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 145})
+    void tolerantGroupSurvivesItsFirstLongPauseAndStillReplacesASilentLeader(int roundTripMillis) {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            SimulatedGroup group = createGroup(seed, 3, roundTripMillis);
+            SimulatedNode leader = group.awaitConvergence();
+            long expectedTerm = leader.getStatus().term();
+            group.listNodesExcept(leader).forEach(node -> node.getLog().setPauseTolerance(true));
+            group.runForSeconds(1);
+
+            pauseNodes(group, List.of(leader), 750);
+            assertThat(group.awaitConvergence().getStatus().term())
+                    .as("seed %d", seed)
+                    .isEqualTo(expectedTerm);
+
+            leader.getMachine().pause();
+            group.runForSeconds(2);
+            assertThat(group.findLeader(group.listNodesExcept(leader)))
+                    .as("seed %d", seed)
+                    .isPresent();
+        }
+    }
+
     @Test
     void timeoutReturnsToItsMinimumAfterPausesEnd() {
         SimulatedGroup group = createGroup(1, 3, 1);

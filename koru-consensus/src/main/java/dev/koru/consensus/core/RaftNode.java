@@ -110,6 +110,10 @@ public final class RaftNode {
         isSnapshotFailing = failing;
     }
 
+    public void setPauseTolerance(boolean enabled) {
+        state.timeoutBackoff.setPauseTolerance(enabled);
+    }
+
     public void setDesiredNodes(List<String> nodeNames) {
         planner.setDesiredNodes(nodeNames);
     }

@@ -27,9 +27,14 @@ final class TimeoutBackoff {
     private int recentElectionCount;
     private int stableTickCount;
     private boolean hasLostLeader;
+    private boolean toleratesPauses;
+
+    void setPauseTolerance(boolean enabled) {
+        toleratesPauses = enabled;
+    }
 
     int getTicks() {
-        return Math.max(silenceExtensionTicks, (recentElectionCount - 1) * TICKS_PER_ELECTION);
+        return Math.max(toleratesPauses ? MAX_SILENCE_EXTENSION_TICKS : silenceExtensionTicks, (recentElectionCount - 1) * TICKS_PER_ELECTION);
     }
 
     /** Records the time between two heartbeats of a peer that has not failed. A very long one was a fault, and predicts no pause. */

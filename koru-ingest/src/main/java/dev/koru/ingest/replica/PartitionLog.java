@@ -18,6 +18,9 @@ import java.util.function.Function;
 final class PartitionLog {
     private static final long MAX_IDLE_MILLIS = 500;
 
+    /** From this fleet size, a rollout's first statuses can cause a collection pause that exceeds the shortest election timeout. */
+    private static final int PAUSE_TOLERANT_ROBOT_COUNT = 250_000;
+
     private final ReplicaContext context;
     private final PartitionStateMachine stateMachine;
     private final ReplicatedLog<ApplyResult> group;
@@ -115,6 +118,15 @@ final class PartitionLog {
     /** Seals the open segment, whatever its size. */
     CompletableFuture<ApplyResult> proposeSeal() {
         return stampAndPropose(PartitionEntry.newBuilder().setSealThresholdBytes(0));
+    }
+
+    /** A slower failover delays no rollback, because the counters bypass the partition. */
+    void updatePauseTolerance() {
+        context.services()
+                .controllers()
+                .findView()
+                .ifPresent(view -> group.setPauseTolerance(view.fleet().getRobotNamesCount() >= PAUSE_TOLERANT_ROBOT_COUNT
+                        && FeatureLevels.supportsActivationCounts(view.settings())));
     }
 
     /** Keeps gateway timeouts and retention running while no gateway sends batches. */
