@@ -446,7 +446,7 @@ public final class EventCounter {
             robot.cohort = cohort;
             robot.changeGauges(1);
         }
-        cohort.robots.add(robot);
+        cohort.addRobot(robot);
     }
 
     private void countPostedIncident(CounterSnapshot.PostedIncident incident) {

@@ -473,6 +473,18 @@ public final class PartitionCounter {
     }
 
     private void scanCohort(TrackedCohort cohort, long scanNumber) {
+        if (cohort.mayHaveDeferredSilences || cohort.minArrivalMillis < watermarkMillis - SILENCE_TIMEOUT_MILLIS) {
+            detectSilences(cohort);
+        }
+        // Events are published at once. Working time is extrapolated, so every second scan suffices.
+        if ((scanNumber + cohort.id) % 2 == 0) {
+            cohort.counts.markWorkChanged();
+        }
+    }
+
+    private void detectSilences(TrackedCohort cohort) {
+        cohort.minArrivalMillis = counts.getTimeMillis();
+        cohort.mayHaveDeferredSilences = false;
         for (TrackedRobot robot : cohort.robots) {
             if (robot.isReporting() && robot.lastArrivalMillis < watermarkMillis - SILENCE_TIMEOUT_MILLIS) {
                 if (watermarkMillis <= silenceMaskedUntilMillis) {
@@ -486,10 +498,10 @@ public final class PartitionCounter {
                 robot.silenceDeferred = false;
                 robot.setState(TrackedRobot.Activity.SILENT, robot.getModelId());
             }
-        }
-        // Events are published at once. Working time is extrapolated, so every second scan suffices.
-        if ((scanNumber + cohort.id) % 2 == 0) {
-            cohort.counts.markWorkChanged();
+            if (robot.isReporting()) {
+                cohort.minArrivalMillis = Math.min(cohort.minArrivalMillis, robot.lastArrivalMillis);
+            }
+            cohort.mayHaveDeferredSilences |= robot.silenceDeferred;
         }
     }
 }

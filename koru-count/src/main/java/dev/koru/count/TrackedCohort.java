@@ -16,6 +16,12 @@ final class TrackedCohort implements RobotCounter {
     final List<TrackedRobot> robots = new ArrayList<>();
     final StopTracker stops = new StopTracker();
 
+    /** No reporting robot's last summary arrived earlier, so most scans for silence need not visit the robots. */
+    long minArrivalMillis = TrackedRobot.NEVER;
+
+    /** False only if no robot has {@link TrackedRobot#silenceDeferred}. */
+    boolean mayHaveDeferredSilences = true;
+
     private final DistinctFilter distinctFilter = new DistinctFilter();
     private double[] medianValues = new double[0];
     private long lastSilenceMillis = TrackedRobot.NEVER;
@@ -26,6 +32,12 @@ final class TrackedCohort implements RobotCounter {
         history = new DayRecorder(counts);
         counts.attachRobots(this);
         counts.getRecentTotals().reset(fleet.getTimeMillis());
+    }
+
+    void addRobot(TrackedRobot robot) {
+        robots.add(robot);
+        minArrivalMillis = TrackedRobot.NEVER;
+        mayHaveDeferredSilences = true;
     }
 
     /** Records a debounced event, and returns false if its robot had one of the cohort's latest counted events. */
@@ -89,6 +101,9 @@ final class TrackedCohort implements RobotCounter {
 
     @Override
     public int countDeferredSilences() {
+        if (!mayHaveDeferredSilences) {
+            return 0;
+        }
         int count = 0;
         for (TrackedRobot robot : robots) {
             count += robot.silenceDeferred ? 1 : 0;

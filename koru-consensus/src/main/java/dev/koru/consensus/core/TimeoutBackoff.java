@@ -34,7 +34,9 @@ final class TimeoutBackoff {
     }
 
     int getTicks() {
-        return Math.max(toleratesPauses ? MAX_SILENCE_EXTENSION_TICKS : silenceExtensionTicks, (recentElectionCount - 1) * TICKS_PER_ELECTION);
+        return Math.max(
+                toleratesPauses ? MAX_SILENCE_EXTENSION_TICKS : silenceExtensionTicks,
+                (recentElectionCount - 1) * TICKS_PER_ELECTION);
     }
 
     /** Records the time between two heartbeats of a peer that has not failed. A very long one was a fault, and predicts no pause. */

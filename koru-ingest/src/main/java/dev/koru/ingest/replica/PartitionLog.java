@@ -125,8 +125,9 @@ final class PartitionLog {
         context.services()
                 .controllers()
                 .findView()
-                .ifPresent(view -> group.setPauseTolerance(view.fleet().getRobotNamesCount() >= PAUSE_TOLERANT_ROBOT_COUNT
-                        && FeatureLevels.supportsActivationCounts(view.settings())));
+                .ifPresent(
+                        view -> group.setPauseTolerance(view.fleet().getRobotNamesCount() >= PAUSE_TOLERANT_ROBOT_COUNT
+                                && FeatureLevels.supportsActivationCounts(view.settings())));
     }
 
     /** Keeps gateway timeouts and retention running while no gateway sends batches. */

@@ -13,23 +13,28 @@ final class ActivationTimelines {
 
     /** Adds the models of the components other than "main" from a status that the robot sent at {@code sendMillis} on the log clock. */
     static void addComponentStatuses(
-            PartitionState state, RobotState robot, long bootId, RobotStatus status, long sendMillis) {
+            PartitionState state,
+            RobotState robot,
+            TimelineEditor editor,
+            long bootId,
+            RobotStatus status,
+            long sendMillis) {
         for (ComponentCounters.Component component : state.components.listOthers()) {
             Components.findStatus(status, component.name())
-                    .ifPresent(own -> robot.editTimeline(
-                            component.name(),
-                            runs -> runs.addOrderedStatus(
+                    .ifPresent(own -> editor.openRuns(component.name())
+                            .addOrderedStatus(
                                     bootId,
                                     own,
                                     state.toEpochSeconds(sendMillis),
                                     state.toEpochSeconds(state.clockMillis),
                                     robot.cohortId,
-                                    false)));
+                                    false));
         }
     }
 
     /** Adds the log of such a status. */
-    static void addLog(PartitionState state, RobotState robot, ActivationLog log, long sendMillis) {
+    static void addLog(
+            PartitionState state, RobotState robot, TimelineEditor editor, ActivationLog log, long sendMillis) {
         long sendSeconds = state.toEpochSeconds(sendMillis);
         for (ActivationLog.Period period : log.getPeriodsList()) {
             if (state.components.findComponent(period.getComponent()) == null) {
@@ -56,7 +61,7 @@ final class ActivationTimelines {
                     firstSeconds = Math.max(firstSeconds, Math.floorDiv(contactEpochMillis.get(), 1000));
                 }
             }
-            addPeriod(robot, period, firstSeconds, Math.min(lastSeconds, sendSeconds));
+            addPeriod(robot, editor, period, firstSeconds, Math.min(lastSeconds, sendSeconds));
         }
     }
 
@@ -67,16 +72,16 @@ final class ActivationTimelines {
                 + (long) RobotLimits.SUMMARY_PERIOD_MILLIS * (laterCount - listedCount);
     }
 
-    private static void addPeriod(RobotState robot, ActivationLog.Period period, long firstSeconds, long lastSeconds) {
+    private static void addPeriod(
+            RobotState robot, TimelineEditor editor, ActivationLog.Period period, long firstSeconds, long lastSeconds) {
         if (firstSeconds > lastSeconds) {
             return;
         }
         int cohortId = period.getCohortNumber() == 0 ? robot.cohortId : period.getCohortNumber() - 1;
-        robot.editTimeline(period.getComponent(), runs -> {
-            runs.addReports(firstSeconds, lastSeconds, period.getModelId(), cohortId, true);
-            if (period.getOpen()) {
-                runs.restoreRunningModel(lastSeconds, period.getModelId(), cohortId);
-            }
-        });
+        ModelRuns runs = editor.openRuns(period.getComponent());
+        runs.addReports(firstSeconds, lastSeconds, period.getModelId(), cohortId, true);
+        if (period.getOpen()) {
+            runs.restoreRunningModel(lastSeconds, period.getModelId(), cohortId);
+        }
     }
 }

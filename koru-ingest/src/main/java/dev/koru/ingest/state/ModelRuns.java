@@ -216,11 +216,16 @@ final class ModelRuns {
     }
 
     /** Keeps the last {@link ModelTimeline#MAX_CHANGE_COUNT} runs. */
-    StoredModelChanges toStored() {
+    void removeOldestRuns() {
         while (runs.size() > ModelTimeline.MAX_CHANGE_COUNT
                 && runs.stream().filter(run -> run.kind != Kind.RETURN).count() > ModelTimeline.MAX_CHANGE_COUNT) {
             runs.remove(0);
         }
+    }
+
+    /** Calls {@link #removeOldestRuns} first. */
+    StoredModelChanges toStored() {
+        removeOldestRuns();
         StoredModelChanges.Builder stored = StoredModelChanges.newBuilder();
         long previousSeconds = 0;
         for (Run run : runs) {

@@ -19,6 +19,10 @@ record ModelTimeline(ByteString encoded) {
     /** The times of a status and of the reports around it can differ by this much. */
     static final long MAX_SKEW_SECONDS = 5;
 
+    static ModelTimeline fromRuns(ModelRuns runs) {
+        return new ModelTimeline(runs.toStored().toByteString());
+    }
+
     List<RobotStatusPage.ModelChange> listChanges() {
         return decodeRuns().listChanges(0, modelId -> 0);
     }
@@ -32,7 +36,7 @@ record ModelTimeline(ByteString encoded) {
     ModelTimeline withRuns(Consumer<ModelRuns> edit) {
         ModelRuns runs = decodeRuns();
         edit.accept(runs);
-        return new ModelTimeline(runs.toStored().toByteString());
+        return fromRuns(runs);
     }
 
     /** Dates an incident. One that cut the robot's power follows the last evidence of its model. */
@@ -64,7 +68,7 @@ record ModelTimeline(ByteString encoded) {
                 .toByteString());
     }
 
-    private ModelRuns decodeRuns() {
+    ModelRuns decodeRuns() {
         try {
             return new ModelRuns(StoredModelChanges.parseFrom(encoded));
         } catch (InvalidProtocolBufferException e) {

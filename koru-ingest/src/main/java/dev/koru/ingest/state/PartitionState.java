@@ -174,7 +174,7 @@ final class PartitionState {
             PartitionSnapshot.Builder builder,
             Consumer<PartitionSnapshot.Builder> totalsWriter,
             BlockingWorker.Task<List<UnwrittenSegment>> pendingWrites) {
-        List<RobotSnapshot> robotSnapshots = robots.captureRobots();
+        List<byte[]> robotSnapshots = robots.captureRobots();
         RobotRows rows = robots.rows.copyRows(robotSnapshots.size());
         builder.setFeatureLevel(featureLevel)
                 .setClockMillis(clockMillis)
@@ -198,8 +198,8 @@ final class PartitionState {
             CodedOutputStream messages = CodedOutputStream.newInstance(output, 64 * 1024);
             messages.writeMessageNoTag(header.build());
             rows.writeTo(messages, header.getFeatureLevel());
-            for (RobotSnapshot robot : robotSnapshots) {
-                messages.writeMessageNoTag(robot);
+            for (byte[] robot : robotSnapshots) {
+                messages.writeByteArrayNoTag(robot);
             }
             incidents.writeTo(messages);
             messages.flush();

@@ -3,6 +3,7 @@ package dev.koru.ingest.state;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.Stamp;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RobotGroups {
     private final Map<Integer, Cohort> cohorts = new TreeMap<>();
+
+    /** The cohorts whose groups are current, unless the gateways have changed. */
+    private final BitSet groupedCohortIds = new BitSet();
 
     /**
      * @param components null if the agent runs only "main"
@@ -61,9 +65,8 @@ final class RobotGroups {
     }
 
     void markChanged(RobotState robot) {
-        Cohort cohort = cohorts.get(robot.cohortId);
-        if (cohort != null) {
-            cohort.groups = List.of();
+        if (robot.cohortId != RobotState.NO_COHORT) {
+            groupedCohortIds.clear(robot.cohortId);
         }
     }
 
@@ -73,7 +76,8 @@ final class RobotGroups {
         if (cohort == null) {
             return List.of();
         }
-        if (cohort.groups.isEmpty() || cohort.gatewayVersion != gateways.getMembershipVersion()) {
+        if (!groupedCohortIds.get(cohortId) || cohort.gatewayVersion != gateways.getMembershipVersion()) {
+            groupedCohortIds.set(cohortId);
             cohort.gatewayVersion = gateways.getMembershipVersion();
             cohort.groups = List.copyOf(cohort.robots.stream()
                     .collect(Collectors.groupingBy(

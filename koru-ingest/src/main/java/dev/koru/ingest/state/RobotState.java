@@ -142,11 +142,21 @@ final class RobotState {
                 : componentTimelines.getOrDefault(component, ModelTimeline.EMPTY);
     }
 
-    void editTimeline(String component, Consumer<ModelRuns> edit) {
+    /** Returns a copy of {@link #getTimeline(String)} that can be edited. Call it before the status changes. */
+    ModelRuns decodeTimeline(String component) {
+        if (!component.equals(Components.MAIN)) {
+            return getTimeline(component).decodeRuns();
+        }
+        ModelRuns runs = timeline.decodeRuns();
+        addOpenPeriod(runs);
+        return runs;
+    }
+
+    void setTimeline(String component, ModelTimeline newTimeline) {
         if (component.equals(Components.MAIN)) {
-            editTimeline(edit);
+            setTimeline(newTimeline);
         } else {
-            setComponentTimeline(component, getTimeline(component).withRuns(edit));
+            setComponentTimeline(component, newTimeline);
         }
     }
 
@@ -165,10 +175,9 @@ final class RobotState {
 
     /** Call it before the status changes. */
     void editTimeline(Consumer<ModelRuns> edit) {
-        setTimeline(timeline.withRuns(runs -> {
-            addOpenPeriod(runs);
-            edit.accept(runs);
-        }));
+        ModelRuns runs = decodeTimeline(Components.MAIN);
+        edit.accept(runs);
+        setTimeline(ModelTimeline.fromRuns(runs));
     }
 
     private void addOpenPeriod(ModelRuns runs) {

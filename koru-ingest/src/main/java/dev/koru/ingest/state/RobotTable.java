@@ -24,13 +24,17 @@ final class RobotTable {
     private static final int MAX_ADOPTED_BOOT_COUNT = 8;
     private static final int REFRESHES_PER_MILLISECOND = 8;
     private static final long MAX_REFRESH_BURST_MILLIS = 100;
+    private static final byte[] NO_BYTES = {};
 
     final RobotRows rows;
 
     private final Predicate<PartitionFeature> features;
     private final Map<String, RobotState> robotsByName = new HashMap<>();
     private final List<RobotState> robotsBySlot = new ArrayList<>();
-    private final List<RobotSnapshot> snapshotsBySlot = new ArrayList<>();
+
+    /** Serialized, because a collection would copy about 20 objects for each robot that a rollout has changed. */
+    private final List<byte[]> snapshotsBySlot = new ArrayList<>();
+
     private final BitSet changedSlots = new BitSet();
     private int lastRefreshedSlot;
     private long refreshMillis;
@@ -68,7 +72,7 @@ final class RobotTable {
         robotsBySlot.add(robot);
         robot.slot = robotsBySlot.size();
         rows.reserveRow(robot.slot);
-        snapshotsBySlot.add(RobotSnapshot.getDefaultInstance());
+        snapshotsBySlot.add(NO_BYTES);
         changedSlots.set(robot.slot);
     }
 
@@ -272,14 +276,14 @@ final class RobotTable {
         changedSlots.clear();
     }
 
-    /** Returns a snapshot for each slot. */
-    List<RobotSnapshot> captureRobots() {
+    /** Returns a serialized {@link RobotSnapshot} for each slot. */
+    List<byte[]> captureRobots() {
         refreshAllSnapshots();
         return new ArrayList<>(snapshotsBySlot);
     }
 
     private void storeSnapshot(int slot, RobotSnapshot snapshot) {
-        snapshotsBySlot.set(slot - 1, snapshot);
+        snapshotsBySlot.set(slot - 1, snapshot.toByteArray());
         slotsWithOtherSites.set(slot, snapshot.getHasOtherSites());
     }
 }

@@ -6,6 +6,7 @@ import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.migration.ChangeListTimelines;
 import dev.koru.ingest.migration.PartitionFeature;
 import dev.koru.ingest.state.RobotRows.Field;
+import dev.koru.protocol.Components;
 import dev.koru.protocol.report.ColumnReader;
 import dev.koru.protocol.report.MetricSummaryReader;
 import dev.koru.protocol.report.RobotLimits;
@@ -194,39 +195,11 @@ final class SummaryApplier {
         }
         if (change.hasStatus()
                 && (boot.status == null || change.getStatus().getSequence() >= boot.status.getSequence())) {
-            boolean isNewBoot = boot.status == null && isLatestFrame;
-            RobotStatus previousStatus = robot.getStatus();
             recordEndOfSilence(robot, change.getStatus(), getArrivalMillis(row));
-            if (state.supports(PartitionFeature.ORDERED_TIMELINE_EVIDENCE)) {
-                long sendMillis = getArrivalMillis(row) - Integer.toUnsignedLong(change.getStatusDelayMillis());
-                if (isNewBoot
-                        && previousStatus != null
-                        && previousStatus.getRunningModelId()
-                                != change.getStatus().getKnownGoodModelId()) {
-                    state.findPastEpochSeconds(robot.getLastSeenMillis().orElseThrow())
-                            .ifPresent(contactSeconds -> addFallback(
-                                    robot, previousStatus, contactSeconds, state.toEpochSeconds(sendMillis)));
-                }
-                robot.editTimeline(runs -> runs.addOrderedStatus(
-                        bootId,
-                        change.getStatus(),
-                        state.toEpochSeconds(sendMillis),
-                        state.toEpochSeconds(state.clockMillis),
-                        robot.cohortId,
-                        state.supports(PartitionFeature.RETAINED_BACKLOG_PERIODS)));
-                if (change.getStatus().getStopping() && isLatestFrame) {
-                    long stopSeconds = state.toEpochSeconds(sendMillis);
-                    addFallback(robot, change.getStatus(), stopSeconds, stopSeconds + 1);
-                }
-            } else if (state.supports(PartitionFeature.TIMELINE_RUNS)) {
-                robot.editTimeline(runs -> runs.addStatus(
-                        state.toEpochSeconds(getArrivalMillis(row)),
-                        state.toEpochSeconds(state.clockMillis),
-                        change.getStatus().getRunningModelId(),
-                        robot.cohortId,
-                        state.supports(PartitionFeature.OVERTAKEN_STATUSES)));
+            try (TimelineEditor editor = new TimelineEditor(robot)) {
+                addMainStatus(row, robot, editor, change, isLatestFrame, boot.status == null && isLatestFrame);
+                boot.status = recordActivations(robot, editor, bootId, change, getArrivalMillis(row));
             }
-            boot.status = recordActivations(robot, bootId, change, getArrivalMillis(row));
         }
         if (isLatestFrame) {
             robot.setCurrentBoot(boot, state.clockMillis);
@@ -244,16 +217,61 @@ final class SummaryApplier {
         return boot;
     }
 
+    private void addMainStatus(
+            int row,
+            RobotState robot,
+            TimelineEditor editor,
+            SummaryBatch.ConnectionChange change,
+            boolean isLatestFrame,
+            boolean isNewBoot) {
+        RobotStatus status = change.getStatus();
+        if (state.supports(PartitionFeature.ORDERED_TIMELINE_EVIDENCE)) {
+            long sendSeconds =
+                    state.toEpochSeconds(getArrivalMillis(row) - Integer.toUnsignedLong(change.getStatusDelayMillis()));
+            RobotStatus previousStatus = robot.getStatus();
+            if (isNewBoot
+                    && previousStatus != null
+                    && previousStatus.getRunningModelId() != status.getKnownGoodModelId()) {
+                state.findPastEpochSeconds(robot.getLastSeenMillis().orElseThrow())
+                        .ifPresent(contactSeconds -> editor.openRuns(Components.MAIN)
+                                .addFallback(previousStatus, contactSeconds, sendSeconds, robot.cohortId));
+            }
+            editor.openRuns(Components.MAIN)
+                    .addOrderedStatus(
+                            columns.getLong(row, SummaryColumn.BOOT_ID),
+                            status,
+                            sendSeconds,
+                            state.toEpochSeconds(state.clockMillis),
+                            robot.cohortId,
+                            state.supports(PartitionFeature.RETAINED_BACKLOG_PERIODS));
+            if (status.getStopping() && isLatestFrame) {
+                editor.openRuns(Components.MAIN).addFallback(status, sendSeconds, sendSeconds + 1, robot.cohortId);
+            }
+        } else if (state.supports(PartitionFeature.TIMELINE_RUNS)) {
+            editor.openRuns(Components.MAIN)
+                    .addStatus(
+                            state.toEpochSeconds(getArrivalMillis(row)),
+                            state.toEpochSeconds(state.clockMillis),
+                            status.getRunningModelId(),
+                            robot.cohortId,
+                            state.supports(PartitionFeature.OVERTAKEN_STATUSES));
+        }
+    }
+
     /** Returns the status to keep. */
     private RobotStatus recordActivations(
-            RobotState robot, long bootId, SummaryBatch.ConnectionChange change, long arrivalMillis) {
+            RobotState robot,
+            TimelineEditor editor,
+            long bootId,
+            SummaryBatch.ConnectionChange change,
+            long arrivalMillis) {
         RobotStatus status = change.getStatus();
         long sendMillis = arrivalMillis - Integer.toUnsignedLong(change.getStatusDelayMillis());
-        ActivationTimelines.addComponentStatuses(state, robot, bootId, status, sendMillis);
+        ActivationTimelines.addComponentStatuses(state, robot, editor, bootId, status, sendMillis);
         if (status.getActivationLog().getPeriodsCount() == 0) {
             return status;
         }
-        ActivationTimelines.addLog(state, robot, status.getActivationLog(), sendMillis);
+        ActivationTimelines.addLog(state, robot, editor, status.getActivationLog(), sendMillis);
         return status.toBuilder()
                 .setActivationLog(ActivationLog.getDefaultInstance())
                 .build();
@@ -264,10 +282,6 @@ final class SummaryApplier {
                 .filter(silence -> silence.status().getRunningModelId() != status.getRunningModelId()
                         && silence.endMillis() - silence.startMillis() > RobotLimits.LATE_AGE_MILLIS)
                 .ifPresent(silence -> robot.endedSilence = silence);
-    }
-
-    private static void addFallback(RobotState robot, RobotStatus status, long contactSeconds, long endSeconds) {
-        robot.editTimeline(runs -> runs.addFallback(status, contactSeconds, endSeconds, robot.cohortId));
     }
 
     /** Returns the new highest sequence number of the row's boot. */

@@ -651,10 +651,10 @@ class ModelTimelineTest {
     }
 
     private RobotSnapshot readRobotSnapshot() throws IOException {
-        return PartitionState.readSnapshot(new ByteArrayInputStream(partition.writeSnapshot()))
+        return RobotSnapshot.parseFrom(PartitionState.readSnapshot(new ByteArrayInputStream(partition.writeSnapshot()))
                 .robots
                 .captureRobots()
-                .get(0);
+                .get(0));
     }
 
     @Test
