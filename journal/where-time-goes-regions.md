@@ -13,6 +13,8 @@ One machine has no round trips, loss or regions of its own. On the regional netw
 5. With withdraw-first, the activation log and components in the product, does the run at 42,000 robots keep its times, with a clean history? What do three components cost against one?
 6. With tests at every event and cheaper gateways, is `evidence_to_revert` within 600 ms at 42,000 robots, and within 1.5 s without a region?
 7. At 1,000,000 robots with fixed heaps and the cheaper gate thread, do the elections end, and how long do the revert and the recovery take when a region is cut off before the onset?
+8. At 1,000,000 robots with a summary period of 4 s, fewer packets in a rollback and gauges in one array, which rows of the aim are met, with the history checked?
+9. Do the final code's runs at both sizes keep those times, and do three components now cost as little as one?
 
 ## Set-up
 
