@@ -133,11 +133,12 @@ final class GatewayPlanner {
                 .or(() -> rotation.takeNextAddress(filter));
     }
 
-    /** Returns whether {@code candidate} should replace {@code active}, if both are healthy. */
+    /** Returns whether {@code candidate} should replace {@code active}, if both are healthy. It is never true in both directions. */
     boolean isBetter(NodeAddress candidate, NodeAddress active) {
         return !regions.needsSamples(candidate)
                 && !regions.needsSamples(active)
-                && (regions.isNearer(candidate, active) || (isPreferred(candidate) && !isPreferred(active)));
+                && (regions.isNearer(candidate, active)
+                        || (isPreferred(candidate) && !isPreferred(active) && !regions.isNearer(active, candidate)));
     }
 
     Step planStep(NodeAddress active, NodeAddress standby, boolean standbyHealthy) {
