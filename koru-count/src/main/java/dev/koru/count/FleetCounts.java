@@ -45,6 +45,7 @@ public final class FleetCounts {
 
     private final Map<Integer, PartitionStream> partitions = new HashMap<>();
     private final CounterMerger merger = new CounterMerger(this);
+    private final EarlyCounters earlyCounters = new EarlyCounters(this);
     private long nextExpiryMillis = Long.MIN_VALUE;
     private long timeMillis;
     private long skippedMillis;
@@ -72,6 +73,7 @@ public final class FleetCounts {
         PartitionStream partition = partitions.computeIfAbsent(partitionId, id -> new PartitionStream());
         if (generation > partition.getGeneration()) {
             merger.removeCounters(counter -> partition.hasCohort(counter.events.cohort.getId()));
+            earlyCounters.removeCopies(partition);
         }
         partition.raiseGeneration(generation);
     }
@@ -107,11 +109,11 @@ public final class FleetCounts {
      * @param transitMillis the time since the gateway sent {@code counters}
      */
     public void addCounters(RobotCounters counters, long transitMillis) {
-        int cohortId = counters.getCohortId();
-        merger.addCounters(
-                counters,
-                transitMillis + counters.getAgeMillis(),
-                !getCohort(cohortId).isPublished() || isDelayed(cohortId));
+        long ageMillis = transitMillis + counters.getAgeMillis();
+        boolean usesGateways = usesGatewayGauges(counters.getCohortId());
+        if (usesGateways || !earlyCounters.tryDelay(counters, ageMillis)) {
+            merger.addCounters(counters, ageMillis, usesGateways);
+        }
     }
 
     /** Replaces the gauges of one thread of a gateway. They take effect with the next {@link #setDelayedPartitions}. */
@@ -131,6 +133,8 @@ public final class FleetCounts {
             partition.delayedMillis = partition.delayed ? timeMillis : partition.delayedMillis;
         });
         gatewayGauges.applyGauges(cohortIds -> retainDelayedCohorts(cohortIds, isInSilentPartition));
+        earlyCounters.releaseDueCopies((counters, ageMillis) ->
+                merger.addCounters(counters, ageMillis, usesGatewayGauges(counters.getCohortId())));
         if (timeMillis >= nextExpiryMillis) {
             nextExpiryMillis = timeMillis + EXPIRY_PERIOD_MILLIS;
             partitions.values().forEach(partition -> merger.removeExpiredCounters(partition, partition.delayedMillis));
@@ -158,6 +162,10 @@ public final class FleetCounts {
             }
         }
         unpublishedIds.stream().forEach(id -> cohortIds.set(id, isInSilentPartition.test(id)));
+    }
+
+    private boolean usesGatewayGauges(int cohortId) {
+        return !getCohort(cohortId).isPublished() || isDelayed(cohortId);
     }
 
     /** Returns whether {@link #setDelayedPartitions} has selected the cohort's partition. */
@@ -235,6 +243,7 @@ public final class FleetCounts {
         timeMillis += shiftMillis;
         nextExpiryMillis = timeMillis;
         merger.shiftClock(shiftMillis);
+        earlyCounters.shiftClock(shiftMillis);
         gatewayGauges.shiftClock(shiftMillis);
         partitions.values().forEach(partition -> partition.shiftClock(shiftMillis));
         streamCohorts().forEach(cohort -> cohort.shiftClock(shiftMillis));

@@ -126,6 +126,42 @@ class CounterMergerTest implements CountListener {
     }
 
     @Test
+    void firstEventOnAModelArrivesWithTheGaugeOfItsRobot() {
+        long nextModelId = MODEL_ID + 1;
+        controller.addCounters(
+                addEvents(0, 1, true).toBuilder().setModelId(nextModelId).build(), 0);
+        nowMillis += 1000;
+        controller.advanceTime(nowMillis);
+        controller.setDelayedPartitions(Set.of(), cohortId -> false);
+
+        assertThat(announcedBurstCount).isZero();
+
+        partition.addSummary(0, nextModelId, nowMillis, 1000, 1000, 0, 0, 0, 0, 0, 0);
+        storeCounters(0, nextModelId);
+        deliverUpdates();
+
+        assertThat(cohort.getModel(nextModelId).getRobotCount(RobotGauge.WORKING))
+                .isEqualTo(1);
+        assertThat(announcedBurstCount).isEqualTo(1);
+
+        controller.advanceTime(nowMillis + EarlyCounters.DELAY_MILLIS - 1000);
+        controller.setDelayedPartitions(Set.of(), cohortId -> false);
+
+        assertThat(announcedBurstCount).isEqualTo(1);
+    }
+
+    @Test
+    void firstEventOnAModelCountsIfThePartitionFailsBeforeItsGauge() {
+        controller.addCounters(
+                addEvents(0, 1, true).toBuilder().setModelId(MODEL_ID + 1).build(), 0);
+        controller.advanceTime(nowMillis + EarlyCounters.DELAY_MILLIS);
+        controller.setDelayedPartitions(Set.of(0), cohortId -> false);
+
+        assertThat(announcedBurstCount).isEqualTo(1);
+        assertThat(cohort.getModel(MODEL_ID + 1).getRawCount(TAKEOVER)).isEqualTo(1);
+    }
+
+    @Test
     void eventOfARobotThatLeavesBeforeItsCounterIsPublishedCountsOnce() {
         controller.addCounters(addEvents(0, 1, true), 0);
         storeCounters(0);
@@ -241,11 +277,15 @@ class CounterMergerTest implements CountListener {
     }
 
     private void storeCounters(int robotId) {
+        storeCounters(robotId, MODEL_ID);
+    }
+
+    private void storeCounters(int robotId, long modelId) {
         partition.advanceTime(nowMillis);
         ActivationTracker activations = partition.getActivations();
         activations.addCounts(
                 robotId,
-                MODEL_ID,
+                modelId,
                 activations.acceptCounts(robotId, BOOT_ID, robots[robotId].getCounts(), nowMillis, 1, 0),
                 (metricId, count) -> {});
         activations.finishSummary();

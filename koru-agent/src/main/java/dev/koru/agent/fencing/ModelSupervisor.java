@@ -76,6 +76,9 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     private List<Hold> uploadedHolds = List.of();
     private @Nullable Lease lease;
 
+    /** The model of the last accepted grant. A promoted one has no lease. */
+    private @Nullable String grantedDigest;
+
     /** The last lease under which a failure of the known-good model stopped the robot. */
     private @Nullable Lease stoppedLease;
 
@@ -223,6 +226,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
                 && target != null
                 && target.getDigest().equals(grant.getDigest())
                 && isReadyForGrant(target)) {
+            grantedDigest = target.getDigest();
             if (needsPermit()) {
                 lease = new Lease(target, planner.getDirective(), sendTimeMillis.getAsLong());
                 safePointDigest = null;
@@ -319,7 +323,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
     @Override
     public void onSwitchStarted(String digest) {
-        listener.onModelChanged(digest, lease != null, true);
+        listener.onModelChanged(digest, isGranted(digest), true);
     }
 
     @Override
@@ -502,10 +506,14 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         endLease();
     }
 
+    private boolean isGranted(@Nullable String digest) {
+        return lease != null || (digest != null && digest.equals(grantedDigest));
+    }
+
     private void setRunningDigest(@Nullable String digest) {
         monitor.setRunningDigest(digest);
         planner.onModelRunning(digest);
-        listener.onModelChanged(digest, lease != null, false);
+        listener.onModelChanged(digest, isGranted(digest), false);
         if (stopped || digest == null) {
             state.clearRunningModel();
         } else {
