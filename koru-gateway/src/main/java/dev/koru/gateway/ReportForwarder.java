@@ -55,6 +55,9 @@ final class ReportForwarder {
     private final AtomicInteger statusCount = new AtomicInteger();
     private volatile boolean closed;
 
+    /** The lanes read it only after {@link #closed}. */
+    private long lastFrameMillis;
+
     /** The robot's cohort as of its last frame. Negative while the view is behind the robot, and may lack its rollout. */
     private volatile int currentCohortId = -1;
 
@@ -82,6 +85,7 @@ final class ReportForwarder {
     }
 
     void forwardFrame(ReportFrame received, List<BlockTotals> blockTotals, boolean viewIsCurrent, long nowMillis) {
+        lastFrameMillis = nowMillis;
         ReportFrame frame = counters.forwardCounters(received, nowMillis);
         int cohortId = viewIsCurrent ? session.getPlacement().cohortId() : -1;
         if (cohortId != currentCohortId) {
@@ -268,8 +272,14 @@ final class ReportForwarder {
 
         @Override
         boolean isObsolete(long waitMillis) {
-            return waitMillis > RobotLimits.SUMMARY_EXPIRY_MILLIS
-                    && (closed || (!holdsSignal && statusNumber != statusCount.get()));
+            if (waitMillis <= RobotLimits.SUMMARY_EXPIRY_MILLIS) {
+                return false;
+            }
+            if (statusNumber != statusCount.get()) {
+                return closed || !holdsSignal;
+            }
+            // The partition takes a stored frame as proof that it has the status before it.
+            return closed && getArrivalMillis() + waitMillis - lastFrameMillis > RobotLimits.SUMMARY_EXPIRY_MILLIS;
         }
 
         @Override

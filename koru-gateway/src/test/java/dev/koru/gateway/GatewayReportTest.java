@@ -18,6 +18,7 @@ import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportFrame;
+import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.Revocations;
 import dev.koru.protocol.wire.SummaryBatch;
 import dev.koru.protocol.wire.SummaryId;
@@ -98,6 +99,23 @@ class GatewayReportTest {
 
         fixture.stoppedPartitionId = -1;
         robot.sendEverySecond(31, 33);
+
+        assertThat(listSummarySequences(0)).contains(5L, 30L).doesNotContain(6L);
+    }
+
+    @Test
+    void statusOfAClosedConnectionOutlastsAnOutageAsLongAsItsLaterSummaries() throws IOException {
+        fixture.stoppedPartitionId = 0;
+        robot.sendEverySecond(1, 4);
+        robot.sendFrame(GatewayFixture.Robot.createFrame(5)
+                .setStatus(RobotStatus.newBuilder().setSequence(9)));
+        robot.sendEverySecond(6, 30);
+        robot.connection.close();
+        fixture.runForMillis(2000);
+        fixture.ingestRequests.clear();
+
+        fixture.stoppedPartitionId = -1;
+        fixture.runForMillis(3000);
 
         assertThat(listSummarySequences(0)).contains(5L, 30L).doesNotContain(6L);
     }
