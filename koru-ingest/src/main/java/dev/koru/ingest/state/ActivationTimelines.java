@@ -80,6 +80,7 @@ final class ActivationTimelines {
         int cohortId = period.getCohortNumber() == 0 ? robot.cohortId : period.getCohortNumber() - 1;
         ModelRuns runs = editor.openRuns(period.getComponent());
         runs.addReports(firstSeconds, lastSeconds, period.getModelId(), cohortId, true);
+        runs.postponeRunWithoutModel(lastSeconds);
         if (period.getOpen()) {
             runs.restoreRunningModel(lastSeconds, period.getModelId(), cohortId);
         }

@@ -197,6 +197,17 @@ final class ModelRuns {
         }
     }
 
+    /**
+     * Two starts of an agent, each before its model has loaded, give one run without a model. A period that splits it can have lasted until the
+     * second start, because an agent saves that of a known-good model only once. {@code lastSeconds} is that period's last evidence.
+     */
+    void postponeRunWithoutModel(long lastSeconds) {
+        int nextIndex = findRunIndex(lastSeconds) + 1;
+        if (hasModel(nextIndex, 0) && runs.get(nextIndex).kind == Kind.RESUMED) {
+            runs.get(nextIndex).kind = Kind.OBSERVED;
+        }
+    }
+
     private void insertReports(long firstSeconds, long lastSeconds, long modelId, int cohortId) {
         int index = findRunIndex(firstSeconds);
         boolean overlapsSwitch = hasModel(index - 1, modelId)

@@ -658,6 +658,25 @@ class ModelTimelineTest {
     }
 
     @Test
+    void modelBetweenTwoStartsWithoutContactLastsUntilTheSecond() {
+        partition.clockMillis = 100_000;
+        sendStatus(0, 0);
+        partition.clockMillis = 140_000;
+
+        partition.applySummaries(
+                1,
+                TestFleet.createSummaryFrame(0, 1, 0)
+                        .setBootId(9)
+                        .setStatus(RobotStatus.newBuilder()
+                                .setSequence(1)
+                                .setKnownGoodModelId(GOOD)
+                                .setActivationLog(
+                                        ActivationLog.newBuilder().addPeriods(createPeriod(GOOD, 102, 107)))));
+
+        assertThat(listChanges()).endsWith(tuple(102L, GOOD), tuple(140L, 0L));
+    }
+
+    @Test
     void keepsTheLastChanges() {
         for (int index = 1; index <= 200; index++) {
             partition.clockMillis = 1000L * index;
