@@ -1,5 +1,7 @@
 package dev.koru.server;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import dev.koru.api.ControllerApi;
 import dev.koru.api.Validation;
 import dev.koru.api.cluster.NodeRole;
@@ -36,6 +38,9 @@ import org.slf4j.LoggerFactory;
 public final class Server {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
     private static final int MAX_GATEWAY_THREADS = 4;
+
+    /** After a restart, the robots' handshakes and a real gate need the cores first. See journal/power-loss.md. */
+    private static final long WARM_UP_DELAY_SECONDS = 6;
 
     private Server() {}
 
@@ -95,7 +100,9 @@ public final class Server {
                 node::isReady,
                 node::hasCaughtUp);
         if (roles.contains(NodeRole.CONTROLLER) || roles.contains(NodeRole.INGEST)) {
-            environment.createWorker("gate-warm-up").execute(() -> new GateWarmUp().runRollout());
+            CompletableFuture.delayedExecutor(
+                            WARM_UP_DELAY_SECONDS, TimeUnit.SECONDS, environment.createWorker("gate-warm-up"))
+                    .execute(() -> new GateWarmUp().runRollout());
         }
     }
 
