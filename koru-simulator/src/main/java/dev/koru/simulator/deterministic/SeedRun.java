@@ -383,6 +383,9 @@ public final class SeedRun {
                 operator.getRevocationMillis(),
                 faults.listMajorityLosses(),
                 faults.listOutages(),
+                operators.stream()
+                        .flatMap(each -> each.getFreezeWindows().entrySet().stream())
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
                 totals,
                 endMillis);
         Violations violations = HistoryChecker.checkHistory(

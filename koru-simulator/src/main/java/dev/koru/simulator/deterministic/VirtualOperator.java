@@ -1,5 +1,6 @@
 package dev.koru.simulator.deterministic;
 
+import dev.koru.simulator.history.Interval;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
@@ -62,6 +63,7 @@ final class VirtualOperator {
     private UnaryOperator<ModelManifest.Builder> declaration = UnaryOperator.identity();
     private List<GuardSpec> guards = List.of();
     private boolean largeModels;
+    private final Map<String, List<Interval>> freezeIntervals = new HashMap<>();
     private int modelCount;
     private int remainingNodeChanges;
 
@@ -185,6 +187,15 @@ final class VirtualOperator {
         return progress.map(RolloutProgress::unrevertedCount).orElse(0) == 0;
     }
 
+    /** See {@link History#freezeWindows}. */
+    Map<String, List<Interval>> getFreezeWindows() {
+        return freezeIntervals;
+    }
+
+    private static long parseEpochMillis(String utcTime) {
+        return LocalDateTime.parse(utcTime).toInstant(ZoneOffset.UTC).toEpochMilli();
+    }
+
     List<History.ProgressRead> listProgressReads() {
         return progressReads;
     }
@@ -214,6 +225,11 @@ final class VirtualOperator {
             fleet.markBad(model, 8);
         }
         registerModel(model);
+        freezeIntervals.put(
+                model.getName(),
+                freezeWindows.stream()
+                        .map(window -> new Interval(parseEpochMillis(window.start()), parseEpochMillis(window.end())))
+                        .toList());
         RolloutSpec spec = new RolloutSpec(
                 model.getName(), model.getName(), Selector.ALL, STAGES, List.of(), null, false, true, freezeWindows);
         client.decide(

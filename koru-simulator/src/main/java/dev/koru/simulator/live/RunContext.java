@@ -111,6 +111,7 @@ record RunContext(
                 Map.of(),
                 majorityLosses,
                 majorityLosses,
+                Map.of(),
                 storedTotals,
                 endMillis);
     }
