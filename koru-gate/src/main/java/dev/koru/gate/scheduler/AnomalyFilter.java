@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Checks an anomaly against the stage's controls in its scope before it starts a probe. If they share the rise, it is
@@ -185,21 +186,49 @@ public final class AnomalyFilter {
     }
 
     private Run readRun(Finding anomaly, long latestStartMillis) {
+        long sinceMillis = Math.max(
+                context.getTimeMillis() - LOOKBACK_MILLIS, Math.min(latestStartMillis, findRunStartMillis(anomaly)));
         Run run = new Run();
         run.startMillis = context.getTimeMillis();
-        context.eventLog.visitEvents(
-                anomaly.metric(), run.startMillis - LOOKBACK_MILLIS, (timeMillis, cohort, flags) -> {
-                    if ((run.candidateCount < anomaly.observedCount()
-                                    || timeMillis >= Math.min(run.startMillis, latestStartMillis))
-                            && (flags & EventLog.COUNTED) != 0
-                            && isCompared(cohort, anomaly)) {
-                        boolean onCandidate = (flags & EventLog.ON_CANDIDATE) != 0;
-                        run.candidateCount += onCandidate ? 1 : 0;
-                        run.controlCount += onCandidate ? 0 : 1;
-                        run.startMillis = timeMillis;
-                    }
-                });
+        for (int metric : listMetrics(anomaly)) {
+            context.eventLog.visitEvents(metric, sinceMillis, (timeMillis, cohort, flags) -> {
+                if ((flags & EventLog.COUNTED) != 0 && isCompared(cohort, anomaly)) {
+                    boolean onCandidate = (flags & EventLog.ON_CANDIDATE) != 0;
+                    run.candidateCount += onCandidate ? 1 : 0;
+                    run.controlCount += onCandidate ? 0 : 1;
+                    run.startMillis = Math.min(run.startMillis, timeMillis);
+                }
+            });
+        }
         return run;
+    }
+
+    /** Returns the time of the first event that raised {@code anomaly}, or {@link Long#MIN_VALUE} if the logs have fewer. */
+    private long findRunStartMillis(Finding anomaly) {
+        int eventCount = (int) Math.max(1, Math.ceil(anomaly.observedCount()));
+        int candidateFlags = EventLog.COUNTED | EventLog.ON_CANDIDATE;
+        LongStream.Builder times = LongStream.builder();
+        for (int metric : listMetrics(anomaly)) {
+            int[] remainingCount = {eventCount};
+            context.eventLog.visitEvents(
+                    metric, context.getTimeMillis() - LOOKBACK_MILLIS, (timeMillis, cohort, flags) -> {
+                        if (remainingCount[0] > 0
+                                && (flags & candidateFlags) == candidateFlags
+                                && isCompared(cohort, anomaly)) {
+                            remainingCount[0]--;
+                            times.add(timeMillis);
+                        }
+                    });
+        }
+        long[] sortedTimes = times.build().sorted().toArray();
+        return sortedTimes.length < eventCount ? Long.MIN_VALUE : sortedTimes[sortedTimes.length - eventCount];
+    }
+
+    /** The metric that names a rise of all metrics can be a rare one, in which the controls have too few events to share it. */
+    private int[] listMetrics(Finding anomaly) {
+        return anomaly.hasOdds()
+                ? detector.getSignals().listMetrics(detector.getSignal(detector.getCell(anomaly)))
+                : new int[] {anomaly.metric()};
     }
 
     private boolean isCompared(int cohort, Finding anomaly) {
@@ -213,10 +242,12 @@ public final class AnomalyFilter {
         WorkLog.Interval interval = context.workLog.getInterval(run.startMillis - 1000);
         double candidateExpectedCount = 0;
         double controlExpectedCount = 0;
-        for (int cohort : context.layout.getMembers(anomaly.scope())) {
-            double rate = isCompared(cohort, anomaly) ? context.offsets.getRate(anomaly.metric(), cohort) : 0;
-            candidateExpectedCount += rate * interval.getModelSeconds(cohort, true);
-            controlExpectedCount += rate * interval.getModelSeconds(cohort, false);
+        for (int metric : listMetrics(anomaly)) {
+            for (int cohort : context.layout.getMembers(anomaly.scope())) {
+                double rate = isCompared(cohort, anomaly) ? context.offsets.getRate(metric, cohort) : 0;
+                candidateExpectedCount += rate * interval.getModelSeconds(cohort, true);
+                controlExpectedCount += rate * interval.getModelSeconds(cohort, false);
+            }
         }
         // The controls must be nearer to the candidate's level than to the baseline, on a logarithmic scale.
         boolean shared = run.candidateCount > 0

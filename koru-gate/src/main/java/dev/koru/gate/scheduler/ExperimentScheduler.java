@@ -54,6 +54,12 @@ public final class ExperimentScheduler {
     /** Cohorts whose probe has ended, but which a freeze window keeps from returning to the candidate. */
     private final BitSet waitingCohorts = new BitSet();
 
+    /**
+     * The waiting cohorts whose return has only the declared warm-up, as at the start of a stage. A washout would hide a minute of gross
+     * harm on all of them. A single cohort or a flood keeps it, because a recurring shock in that minute would pass for harm.
+     */
+    private final BitSet washoutFreeCohorts = new BitSet();
+
     /** Cohorts that the current anomaly has taken from other probes. They wait too, unless its probe starts. */
     private final BitSet preemptedCohorts = new BitSet();
 
@@ -645,6 +651,9 @@ public final class ExperimentScheduler {
                             + probe.describeProgress());
         }
         Arrays.stream(cohorts).forEach(waitingCohorts::set);
+        if (cohorts.length > 1 && !probe.state.getSequential().getStartedByFlood()) {
+            Arrays.stream(cohorts).forEach(washoutFreeCohorts::set);
+        }
         probe.deleteState();
     }
 
@@ -655,7 +664,8 @@ public final class ExperimentScheduler {
     private void releaseWaitingCohorts(Decision decision) {
         for (int cohort = waitingCohorts.nextSetBit(0); cohort >= 0; cohort = waitingCohorts.nextSetBit(cohort + 1)) {
             if (!assignments.isHeldBackByProbe(cohort) || !decision.isFrozen(cohort)) {
-                assignments.setProbeArm(cohort, Assignments.Arm.NONE);
+                assignments.setProbeArm(cohort, Assignments.Arm.NONE, !washoutFreeCohorts.get(cohort));
+                washoutFreeCohorts.clear(cohort);
                 waitingCohorts.clear(cohort);
             }
         }

@@ -179,8 +179,22 @@ public final class FloodRule extends Detector {
 
     private boolean hasLasted(Flood flood) {
         return context.getTimeMillis() - flood.startMillis >= MIN_DURATION_MILLIS
-                && readRawCount(flood) - flood.startRawCount
-                        >= (long) MIN_EVENTS_PER_ROBOT * countFloodingRobots(flood.cohort, flood.metric, true);
+                && (double) (readRawCount(flood) - flood.startRawCount)
+                        >= MIN_EVENTS_PER_ROBOT
+                                * Math.max(
+                                        countFloodingRobots(flood.cohort, flood.metric, true),
+                                        countBurstingRobots(flood));
+    }
+
+    /**
+     * Returns the number of robots whose events a flood needs at least. The debounce adapts to a frequent metric only after hours of working
+     * time. Until then, ordinary bursts make a few robots flood, as many times more often as the debounce time is too long.
+     */
+    private double countBurstingRobots(Flood flood) {
+        long debounceMillis =
+                context.observations.getCohort(flood.cohort).getDebounceMillis(layout.getMetricId(flood.metric));
+        double excess = FLOOD_RATIO * context.baselines.getRate(flood.metric, flood.cohort) * (double) debounceMillis / 1000;
+        return excess > 1 ? MIN_ROBOT_COUNT * excess : 0;
     }
 
     /** The floods of a few robots are faulty hardware or an obstruction, unless the cohort has hardly any others. */
