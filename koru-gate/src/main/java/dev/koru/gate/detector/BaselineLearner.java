@@ -35,6 +35,7 @@ public final class BaselineLearner {
 
     void refitBaselines() {
         Baselines baselines = context.baselines;
+        double[] confirmedCounts = expectedCounts.clone();
         for (int cohort = 0; cohort < context.layout.getCohortCount(); cohort++) {
             double seconds = origin.getWorkingSeconds(cohort) - origin.getCandidateSeconds(cohort);
             if (seconds >= 1 && !context.assignments.isExcluded(cohort)) {
@@ -57,6 +58,10 @@ public final class BaselineLearner {
             // At 100%, only suspected cohorts run the old model, and they are no sample of the fleet.
             if (!context.stage.getSchedule().isLast()
                     && baselines.reconcileHistory(metric, observedCounts[metric], expectedCounts[metric])) {
+                if (confirmedCounts[metric] >= Baselines.PRIOR_EVENT_COUNT) {
+                    // The history was right until now, so the rate has risen.
+                    context.chartLog.keepRates(metric, baselines);
+                }
                 discounted = true;
                 observedCounts[metric] = 0;
                 expectedCounts[metric] = 0;

@@ -200,7 +200,7 @@ public final class Observations {
         return inTick && cachedTickNumbers[cohort] == tickNumber;
     }
 
-    double readField(Field field, int metric, int cohort) {
+    public double readField(Field field, int metric, int cohort) {
         int metricId = layout.getMetricId(metric);
         return switch (field) {
             case COUNTED -> (double) cohorts[cohort].getEventCount(metricId);

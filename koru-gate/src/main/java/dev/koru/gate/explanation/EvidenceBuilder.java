@@ -28,6 +28,9 @@ public final class EvidenceBuilder {
     public static final String WARM_UP_HINT =
             "The robots had switched less than a minute before. If the model is only worse while it warms up, declare warm_up_seconds.";
 
+    public static final String PROVISIONAL_NOTE =
+            "A report partition has not answered since this controller started, so the counts of its sites begin then.";
+
     public static final int MAX_WORST_COUNT = 5;
 
     /** The 99.5th percentile of the standard normal distribution. */
@@ -89,6 +92,9 @@ public final class EvidenceBuilder {
             int controlScope = layout.isCohort(scope) ? layout.getSite(scope) : scope;
             StageTotals totals = new StageTotals(context, new int[] {controlScope, scope}, metric, metric + 1);
             describeIncidents(evidence, totals.getArm(scope, metric, true), totals.getArm(controlScope, metric, false));
+            if (totals.hasProvisionalCounts()) {
+                evidence.addNotes(PROVISIONAL_NOTE);
+            }
             if (detailed) {
                 new IncidentTimeline(context, scope, controlScope, metric).addDetails(evidence);
             }

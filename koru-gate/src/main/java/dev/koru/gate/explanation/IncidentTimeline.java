@@ -8,6 +8,7 @@ import dev.koru.gate.experiment.SortedArrays;
 import dev.koru.gate.state.EventLog;
 import dev.koru.gate.state.Finding;
 import dev.koru.gate.state.ProbeView;
+import dev.koru.gate.state.RawEventLog;
 import dev.koru.gate.state.RolloutContext;
 import dev.koru.gate.state.WorkLog;
 import dev.koru.protocol.wire.Evidence;
@@ -76,13 +77,14 @@ public final class IncidentTimeline {
                 (onCandidate ? canaryTimes : controlTimes).add(timeMillis);
             }
         });
-        canary = new EventSeries(
-                canaryTimes.build().toArray(),
-                context.chartLog.workLog.sumWeighted(layout.getMembers(scope), rates, true),
-                context.getTimeMillis());
-        control = new EventSeries(
-                controlTimes.build().toArray(),
-                context.chartLog.workLog.sumWeighted(layout.getMembers(controlScope), rates, false),
+        canary = createSeries(canaryTimes.build().toArray(), scope, rates, true);
+        control = createSeries(controlTimes.build().toArray(), controlScope, rates, false);
+    }
+
+    private EventSeries createSeries(long[] timesMillis, int armScope, IntToDoubleFunction rates, boolean candidate) {
+        return new EventSeries(
+                timesMillis,
+                context.chartLog.workLog.sumWeighted(layout.getMembers(armScope), rates, candidate),
                 context.getTimeMillis());
     }
 
@@ -158,6 +160,8 @@ public final class IncidentTimeline {
         WorkLog.Interval interval = context.workLog.getInterval(onsetMillis);
         int[] cohorts = layout.getMembers(scope);
         for (int cohort : cohorts) {
+            // A burst that began before the logs did has no counted event in them.
+            counts[cohort] = Math.max(counts[cohort], rawCounts[cohort] >= RawEventLog.INTENSE_RAW_COUNT ? 1 : 0);
             expectedCounts[cohort] = context.baselines.getRate(metric, cohort) * interval.getModelSeconds(cohort, true);
             expectedCounts[layout.getSite(cohort)] += expectedCounts[cohort];
             counts[layout.getSite(cohort)] += counts[cohort];
@@ -226,8 +230,11 @@ public final class IncidentTimeline {
                 || countRawControlEvents(scaleEndMillis)
                         > MIN_COMMON_RAW_RISE * earlierScale * control.sumExpected(scaleEndMillis, nowMillis + 1);
         double rawEventsPerCounted = haveControlsRisen ? earlierScale : overallScale;
-        double[] canaryRatios = computeRatios(times, true, rawEventsPerCounted);
-        double[] controlRatios = computeRatios(times, false, rawEventsPerCounted);
+        IntToDoubleFunction rates = context.chartLog.getRates(metric, times[0], context.baselines);
+        EventSeries canaryLine = createSeries(canary.timesMillis(), scope, rates, true);
+        EventSeries controlLine = createSeries(control.timesMillis(), controlScope, rates, false);
+        double[] canaryRatios = computeRatios(times, true, canaryLine, controlLine, rawEventsPerCounted);
+        double[] controlRatios = computeRatios(times, false, controlLine, canaryLine, rawEventsPerCounted);
         for (int index = 0; index + 1 < times.length; index++) {
             long toMillis = times[index + 1] == nowMillis ? nowMillis + 1 : times[index + 1];
             Evidence.Point.Builder point = evidence.addSeriesBuilder()
@@ -255,7 +262,8 @@ public final class IncidentTimeline {
     }
 
     /** Returns one arm's reported events over its baseline between adjacent {@code times}, or NaN if it hardly worked. */
-    private double[] computeRatios(long[] times, boolean candidate, double rawEventsPerCounted) {
+    private double[] computeRatios(
+            long[] times, boolean candidate, EventSeries arm, EventSeries otherArm, double rawEventsPerCounted) {
         int pointCount = times.length - 1;
         long[] rawCounts = new long[pointCount + 1];
         context.rawEventLog.visitEvents(metric, times[0], (timeMillis, cohort, onCandidate, eventCount) -> {
@@ -264,7 +272,6 @@ public final class IncidentTimeline {
                         SortedArrays.countLeading(Math.max(1, pointCount), index -> times[index] <= timeMillis) - 1] += eventCount;
             }
         });
-        EventSeries arm = candidate ? canary : control;
         return IntStream.range(0, pointCount)
                 .mapToDouble(index -> {
                     long fromMillis = times[index];
@@ -274,7 +281,7 @@ public final class IncidentTimeline {
                             arm.sumExpected(2 * fromMillis - toMillis, fromMillis),
                             arm.sumExpected(toMillis, 2 * toMillis - fromMillis));
                     // Rounding in the work log leaves a little time in an arm that has no robots.
-                    double minCount = 1e-4 * (candidate ? control : canary).sumExpected(fromMillis, toMillis);
+                    double minCount = 1e-4 * otherArm.sumExpected(fromMillis, toMillis);
                     return expectedCount <= minCount
                                     || (rawCounts[index] < MIN_EVENT_COUNT
                                             && expectedCount < MIN_WORK_SHARE * adjacentCount)
@@ -309,12 +316,14 @@ public final class IncidentTimeline {
                 .mapToDouble(cohort -> {
                     CohortCounts all = context.observations.getCohort(cohort);
                     ModelCounts candidate = context.observations.getCandidate(cohort);
-                    return (double) (all.getRawCount(metricId)
+                    double ratio = (double) (all.getRawCount(metricId)
                                     - candidate.getRawCount(metricId)
                                     - laterRawCounts[cohort])
                             / (double) (all.getEventCount(metricId)
                                     - candidate.getEventCount(metricId)
                                     - laterCounts[cohort]);
+                    // The distinct filter has dropped none of a cohort's first events.
+                    return Math.max(ratio, context.baselines.getDebouncedRatio(metric, cohort));
                 })
                 .filter(Double::isFinite)
                 .sorted()

@@ -1,5 +1,6 @@
 package dev.koru.gate.explanation;
 
+import dev.koru.count.CohortCounts;
 import dev.koru.gate.experiment.Observations.Field;
 import dev.koru.gate.experiment.Origin;
 import dev.koru.gate.state.RolloutContext;
@@ -27,6 +28,8 @@ public final class StageTotals {
     /** By scope, then by 2 * metric, plus 1 for the candidate. */
     private final Sums[] @Nullable [] sums;
 
+    private boolean hasProvisionalCounts;
+
     /** Sums the metrics from {@code firstMetric} up to {@code endMetric}. The first of {@code scopes} contains the others. */
     public StageTotals(RolloutContext context, int[] scopes, int firstMetric, int endMetric) {
         sums = new Sums[context.layout.getScopeCount()][];
@@ -35,13 +38,19 @@ public final class StageTotals {
         }
         Origin origin = context.stage.getOrigin();
         for (int cohort : context.layout.getMembers(scopes[0])) {
-            double candidateSeconds = origin.getCandidateSeconds(cohort);
-            double otherSeconds = origin.getWorkingSeconds(cohort) - candidateSeconds;
+            CohortCounts counts = context.observations.getCohort(cohort);
+            boolean provisional = counts.isKnown() && !counts.isPublished();
+            hasProvisionalCounts |= provisional;
+            double candidateSeconds = provisional
+                    ? context.observations.getWorkingSeconds(cohort, true)
+                    : origin.getCandidateSeconds(cohort);
+            double otherSeconds =
+                    (provisional ? counts.getWorkingSeconds() : origin.getWorkingSeconds(cohort)) - candidateSeconds;
             for (int metric = firstMetric; metric < endMetric; metric++) {
-                double candidateCount = origin.getIncrease(Field.CANDIDATE_COUNTED, metric, cohort);
-                double candidateRawCount = origin.getIncrease(Field.CANDIDATE_RAW, metric, cohort);
-                double otherCount = origin.getIncrease(Field.COUNTED, metric, cohort) - candidateCount;
-                double otherRawCount = origin.getIncrease(Field.RAW, metric, cohort) - candidateRawCount;
+                double candidateCount = readCount(context, provisional, Field.CANDIDATE_COUNTED, metric, cohort);
+                double candidateRawCount = readCount(context, provisional, Field.CANDIDATE_RAW, metric, cohort);
+                double otherCount = readCount(context, provisional, Field.COUNTED, metric, cohort) - candidateCount;
+                double otherRawCount = readCount(context, provisional, Field.RAW, metric, cohort) - candidateRawCount;
                 double rate = context.baselines.getRate(metric, cohort);
                 for (int scope : context.layout.getAllScopes(cohort)) {
                     Sums[] target = sums[scope];
@@ -54,6 +63,18 @@ public final class StageTotals {
                 }
             }
         }
+    }
+
+    /** Provisional counts begin at 0 with this process, and cannot be compared with the stage's origin. */
+    private static double readCount(RolloutContext context, boolean provisional, Field field, int metric, int cohort) {
+        return provisional
+                ? context.observations.readField(field, metric, cohort)
+                : context.stage.getOrigin().getIncrease(field, metric, cohort);
+    }
+
+    /** Returns whether the totals of some cohorts begin with this process instead of the stage. */
+    public boolean hasProvisionalCounts() {
+        return hasProvisionalCounts;
     }
 
     public Evidence.Arm getArm(int scope, int metric, boolean candidate) {

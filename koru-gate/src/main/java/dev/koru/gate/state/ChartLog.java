@@ -1,7 +1,11 @@
 package dev.koru.gate.state;
 
 import dev.koru.count.RobotGauge;
+import dev.koru.gate.design.Baselines;
 import dev.koru.gate.experiment.Observations;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToDoubleFunction;
 
 /**
  * The working time behind charts and onsets. Unlike that of the rules, it has samples wherever robots switched, because an
@@ -17,7 +21,12 @@ public final class ChartLog {
         CANDIDATE
     }
 
+    /** The baselines of one metric, by cohort, that applied until {@code endMillis}. */
+    @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+    private record ReplacedRates(int metric, long endMillis, double[] rates) {}
+
     public final WorkLog workLog;
+    private final List<ReplacedRates> replacedRates = new ArrayList<>();
     private final Observations observations;
     private final ModelMix[] mixes;
 
@@ -43,6 +52,28 @@ public final class ChartLog {
     /** {@code intervalMillis} applies while no robot switches. */
     public void recordSample(long intervalMillis) {
         workLog.recordSample(workLog.hasOpenSwitch() ? SWITCH_SAMPLE_INTERVAL_MILLIS : intervalMillis);
+    }
+
+    /** Keeps the present baselines of {@code metric}, which are about to follow a large rise on the old model. */
+    public void keepRates(int metric, Baselines baselines) {
+        replacedRates.add(new ReplacedRates(
+                metric,
+                observations.getTimeMillis(),
+                observations
+                        .getLayout()
+                        .streamCohorts()
+                        .mapToDouble(cohort -> baselines.getRate(metric, cohort))
+                        .toArray()));
+    }
+
+    /** Returns, by cohort, the baselines for a chart that begins at {@code startMillis}. They include no large rise that followed. */
+    public IntToDoubleFunction getRates(int metric, long startMillis, Baselines baselines) {
+        for (ReplacedRates replaced : replacedRates) {
+            if (replaced.metric() == metric && replaced.endMillis() > startMillis) {
+                return cohort -> replaced.rates()[cohort];
+            }
+        }
+        return cohort -> baselines.getRate(metric, cohort);
     }
 
     private ModelMix readMix(int cohort) {

@@ -2,7 +2,6 @@ package dev.koru.gate.rollout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.count.FleetCounts;
 import dev.koru.protocol.BuiltInMetrics;
@@ -13,8 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** What an explanation shows of events that the debounce drops. */
 class FloodEvidenceTest {
@@ -50,15 +47,13 @@ class FloodEvidenceTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void riseThatMovesTheBaselineKeepsTheScaleOfTheChart() {
         double meanRatio = chartCommonRise(startShadowRollout(7, 2), 300);
 
-        assertAll(() -> assertThat(meanRatio).isCloseTo(300, withinPercentage(30)));
+        assertThat(meanRatio).isCloseTo(300, withinPercentage(30));
     }
 
     @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void restartedGateNamesTheSiteOfAFloodingRobot() {
         SimulatedFleet fleet = startShadowRollout(1, 0.1);
         int harmedId = fleet.listCandidateCohortIds().get(0);
@@ -81,8 +76,8 @@ class FloodEvidenceTest {
             Evidence row = findTakeoverRow(restarted
                     .explain(fleet.nowMillis, fleet.gate.getConditions())
                     .evidence());
-            assertAll(() -> assertThat(row.getWorstSitesList())
-                    .anyMatch(site -> site.getScope().getId() == harmedId / SimulatedFleet.COHORTS_PER_SITE));
+            assertThat(row.getWorstSitesList())
+                    .anyMatch(site -> site.getScope().getId() == harmedId / SimulatedFleet.COHORTS_PER_SITE);
         }
     }
 

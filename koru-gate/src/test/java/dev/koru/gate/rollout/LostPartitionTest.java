@@ -7,7 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.koru.count.FleetCounts;
 import dev.koru.count.proto.CountUpdate;
 import dev.koru.gate.proto.GateSpec;
+import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.wire.ActivationCounts;
+import dev.koru.protocol.wire.Evidence;
+import dev.koru.protocol.wire.IncidentCounter;
+import dev.koru.protocol.wire.RobotCounters;
+import dev.koru.protocol.wire.RobotGauges;
+import dev.koru.protocol.wire.Scope;
 import java.time.Duration;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +48,52 @@ class LostPartitionTest {
                 gate.observe(fleet.nowMillis);
                 assertThat(gate.listRollbacks(0)).isEmpty();
             }
+        }
+    }
+
+    @Test
+    void evidenceHasTheProvisionalCountsOfAPartitionThatNeverPublished() {
+        fleet.importHistory(age -> 1);
+        fleet.start(createSpec(0.5));
+        int canaryId = fleet.listCandidateCohortIds().get(0);
+        try (Gate gate = new Gate(fleet.gate.getPlan(), counts, fleet.nowMillis)) {
+            gate.restore(fleet.gate.getSaved(), fleet.nowMillis);
+            counts.setGatewayGauges(
+                    "gateway",
+                    RobotGauges.newBuilder()
+                            .addModelIds(SimulatedFleet.CANDIDATE_MODEL_ID)
+                            .addCohortIds(canaryId)
+                            .addModelIndexes(0)
+                            .addReportingCounts(10)
+                            .addWorkingCounts(10)
+                            .build());
+            counts.setDelayedPartitions(Set.of(0), cohortId -> true);
+            gate.observe(fleet.nowMillis + 2000);
+            counts.addCounters(
+                    RobotCounters.newBuilder()
+                            .setCohortId(canaryId)
+                            .setModelId(SimulatedFleet.CANDIDATE_MODEL_ID)
+                            .setCounts(ActivationCounts.newBuilder()
+                                    .setFirstReportSequence(1)
+                                    .setReportCount(1)
+                                    .addCounters(IncidentCounter.newBuilder()
+                                            .setMetricId(BuiltInMetrics.TAKEOVER)
+                                            .setRawCount(3)
+                                            .setDebouncedCount(1)
+                                            .setAddedRawCount(3)
+                                            .setAddedDebouncedCount(1)))
+                            .build(),
+                    0);
+
+            Evidence row = gate.explain(fleet.nowMillis + 2000, fleet.gate.getConditions()).evidence().stream()
+                    .filter(evidence -> evidence.getScope().getKind() == Scope.Kind.KIND_FLEET
+                            && evidence.getMetricId() == BuiltInMetrics.TAKEOVER)
+                    .findFirst()
+                    .orElseThrow();
+
+            assertThat(row.getCanary().getEventCount()).isEqualTo(1);
+            assertThat(row.getCanary().getRawEventCount()).isEqualTo(3);
+            assertThat(row.getCanary().getWorkingSeconds()).isEqualTo(20);
         }
     }
 

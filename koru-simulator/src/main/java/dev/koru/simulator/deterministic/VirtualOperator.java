@@ -1,6 +1,5 @@
 package dev.koru.simulator.deterministic;
 
-import dev.koru.simulator.history.Interval;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
@@ -27,6 +26,7 @@ import dev.koru.runtime.Environment;
 import dev.koru.security.Identity;
 import dev.koru.simulator.history.DecisionLog;
 import dev.koru.simulator.history.History;
+import dev.koru.simulator.history.Interval;
 import dev.koru.testkit.Simulation;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;

@@ -31,7 +31,8 @@ final class CohortAssignment {
     private long drawnModelId;
     private long swappingModelId;
 
-    CohortAssignment(List<Decision> decisions, Predicate<Decision> listsCohort, Predicate<Decision> isFrozen, Stamp stamp) {
+    CohortAssignment(
+            List<Decision> decisions, Predicate<Decision> listsCohort, Predicate<Decision> isFrozen, Stamp stamp) {
         this.isFrozen = isFrozen;
         decisions.stream()
                 .takeWhile(decision -> decision.stamp().compareTo(stamp) <= 0)
@@ -44,7 +45,10 @@ final class CohortAssignment {
      */
     boolean allowsCandidate(long modelId) {
         if (modelId == 0) {
-            return canaryModelId == 0 || canaryModelId == swappingModelId || probedModelIds.contains(canaryModelId) || postponedModelIds.contains(canaryModelId);
+            return canaryModelId == 0
+                    || canaryModelId == swappingModelId
+                    || probedModelIds.contains(canaryModelId)
+                    || postponedModelIds.contains(canaryModelId);
         }
         return modelId == canaryModelId || probedModelIds.contains(modelId) || modelId == drawnModelId;
     }

@@ -152,7 +152,8 @@ public final class DecisionLog {
     CohortAssignment getAssignment(int cohortId, Stamp stamp) {
         return assignments.computeIfAbsent(
                 new CohortStamp(cohortId, stamp),
-                absent -> new CohortAssignment(componentDecisions, decision -> listsCohort(decision, cohortId), this::isFrozen, stamp));
+                absent -> new CohortAssignment(
+                        componentDecisions, decision -> listsCohort(decision, cohortId), this::isFrozen, stamp));
     }
 
     private boolean isFrozen(Decision decision) {

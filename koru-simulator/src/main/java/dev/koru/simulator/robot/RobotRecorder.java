@@ -2,9 +2,6 @@ package dev.koru.simulator.robot;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
-import java.util.List;
-import dev.koru.simulator.wire.UnrecordedPeriod;
 import dev.koru.protocol.Components;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.Acknowledgement;
@@ -17,8 +14,11 @@ import dev.koru.protocol.wire.RobotMessage;
 import dev.koru.protocol.wire.Summary;
 import dev.koru.simulator.wire.RobotEvent;
 import dev.koru.simulator.wire.RobotHistory;
+import dev.koru.simulator.wire.UnrecordedPeriod;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -31,6 +31,7 @@ final class RobotRecorder {
     private static final long MIN_RECORDED_CONTACT_LOSS_MILLIS = 10_000;
     /** Beyond this many unanswered messages of one kind, the oldest send time is forgotten. */
     private static final long NO_DISK_FAULT = Long.MAX_VALUE;
+
     private static final int MAX_SEND_TIMES = 512;
 
     private record SendTime(long key, long timeMillis) {}
@@ -74,8 +75,12 @@ final class RobotRecorder {
                 .setContactLostSinceMillis(lastContactMillis)
                 .build();
         Map<String, RobotHistory> histories = new TreeMap<>();
-        components.forEach((name, recorder) ->
-                histories.put(name, recorder.copyHistory().addEvents(end).addAllUnrecordedPeriods(unrecordedPeriods).build()));
+        components.forEach((name, recorder) -> histories.put(
+                name,
+                recorder.copyHistory()
+                        .addEvents(end)
+                        .addAllUnrecordedPeriods(unrecordedPeriods)
+                        .build()));
         return requireNonNull(histories.remove(Components.MAIN)).toBuilder()
                 .setReports(reports.getCounts())
                 .putAllComponentHistories(histories)

@@ -193,7 +193,8 @@ public final class FloodRule extends Detector {
     private double countBurstingRobots(Flood flood) {
         long debounceMillis =
                 context.observations.getCohort(flood.cohort).getDebounceMillis(layout.getMetricId(flood.metric));
-        double excess = FLOOD_RATIO * context.baselines.getRate(flood.metric, flood.cohort) * (double) debounceMillis / 1000;
+        double excess =
+                FLOOD_RATIO * context.baselines.getRate(flood.metric, flood.cohort) * (double) debounceMillis / 1000;
         return excess > 1 ? MIN_ROBOT_COUNT * excess : 0;
     }
 
