@@ -11,8 +11,9 @@
   <description>The operator, server and agent commands</description>
 
   <properties>
-    <!-- Only "model register" has these on its class path, because each jar slows the start of every command. -->
+    <!-- Only the commands that need these have them on their class path, because each jar slows the start of every command. -->
     <s3.groups>software.amazon,org.reactivestreams</s3.groups>
+    <parquet.groups>org.apache.parquet,org.locationtech.jts,javax.annotation</parquet.groups>
   </properties>
 
   <dependencies>
@@ -27,26 +28,37 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>software.amazon.awssdk</groupId>
-      <artifactId>s3</artifactId>
+      <groupId>org.apache.parquet</groupId>
+      <artifactId>parquet-hadoop</artifactId>
+      <version>1.18.2</version>
+      <!-- Codecs that exports do not use. -->
       <exclusions>
         <exclusion>
-          <groupId>software.amazon.awssdk</groupId>
-          <artifactId>apache-client</artifactId>
+          <groupId>org.xerial.snappy</groupId>
+          <artifactId>snappy-java</artifactId>
         </exclusion>
         <exclusion>
-          <groupId>software.amazon.awssdk</groupId>
-          <artifactId>apache5-client</artifactId>
+          <groupId>io.airlift</groupId>
+          <artifactId>aircompressor</artifactId>
         </exclusion>
         <exclusion>
-          <groupId>software.amazon.awssdk</groupId>
-          <artifactId>netty-nio-client</artifactId>
+          <groupId>commons-pool</groupId>
+          <artifactId>commons-pool</artifactId>
         </exclusion>
       </exclusions>
     </dependency>
+    <!-- Abstract methods of Parquet's writer name Hadoop's Configuration. Nothing loads it, so it is not distributed. -->
     <dependency>
-      <groupId>software.amazon.awssdk</groupId>
-      <artifactId>url-connection-client</artifactId>
+      <groupId>org.apache.hadoop</groupId>
+      <artifactId>hadoop-client-api</artifactId>
+      <version>3.4.3</version>
+      <scope>provided</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -78,7 +90,7 @@
             <configuration>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
               <includeScope>runtime</includeScope>
-              <excludeGroupIds>${s3.groups}</excludeGroupIds>
+              <excludeGroupIds>${s3.groups},${parquet.groups}</excludeGroupIds>
               <silent>true</silent>
             </configuration>
           </execution>
@@ -92,6 +104,19 @@
               <outputDirectory>${project.build.directory}/lib/s3</outputDirectory>
               <includeScope>runtime</includeScope>
               <includeGroupIds>${s3.groups}</includeGroupIds>
+              <silent>true</silent>
+            </configuration>
+          </execution>
+          <execution>
+            <id>copy-parquet-writer</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${project.build.directory}/lib/parquet</outputDirectory>
+              <includeScope>runtime</includeScope>
+              <includeGroupIds>${parquet.groups}</includeGroupIds>
               <silent>true</silent>
             </configuration>
           </execution>

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The CSV export of stored reports. */
 public final class ReportCsv {
@@ -29,8 +30,9 @@ public final class ReportCsv {
             "model_id",
             "working",
             "late");
-    /** Exports of the first release lack these columns. A cell of the first two is a JSON object, or empty. */
-    private static final List<String> OPTIONAL_COLUMNS = List.of("counters", "values", "posted", "model");
+    /** Exports of earlier releases can lack these columns. A cell of the first two is a JSON object, or empty. */
+    private static final List<String> OPTIONAL_COLUMNS = List.of(
+            "counters", "values", "posted", "model", "hardware_revision", "task", "component", "rollout", "arm");
 
     private static final TypeReference<Map<String, Long>> COUNTERS_TYPE = new TypeReference<>() {};
     private static final TypeReference<Map<String, List<Double>>> VALUES_TYPE = new TypeReference<>() {};
@@ -75,7 +77,16 @@ public final class ReportCsv {
                 parseObject(row, "counters", COUNTERS_TYPE),
                 parseObject(row, "values", VALUES_TYPE),
                 row.columns().contains("posted") && row.getFlag("posted"),
-                row.getText("model").isEmpty() ? null : row.getText("model"));
+                parseOptionalText(row, "model"),
+                parseOptionalText(row, "hardware_revision"),
+                parseOptionalText(row, "task"),
+                parseOptionalText(row, "component"),
+                parseOptionalText(row, "rollout"),
+                parseOptionalText(row, "arm"));
+    }
+
+    private static @Nullable String parseOptionalText(CsvRow row, String column) {
+        return row.getText(column).isEmpty() ? null : unescapeFormula(row.getText(column));
     }
 
     private static <V> Map<String, V> parseObject(CsvRow row, String column, TypeReference<Map<String, V>> type) {
@@ -112,7 +123,14 @@ public final class ReportCsv {
         cells.add(formatObject(report.counters()));
         cells.add(formatObject(report.values()));
         cells.add(report.posted());
-        cells.add(Objects.requireNonNullElse(report.model(), ""));
+        Stream.of(
+                        report.model(),
+                        report.hardwareRevision(),
+                        report.task(),
+                        report.component(),
+                        report.rollout(),
+                        report.arm())
+                .forEach(text -> cells.add(escapeFormula(Objects.requireNonNullElse(text, ""))));
         return cells;
     }
 

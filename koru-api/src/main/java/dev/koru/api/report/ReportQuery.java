@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param cursor {@link ReportPage#nextCursor} of the previous page
  * @param limit maximum page size; 0 selects {@link #DEFAULT_LIMIT}
  * @param component the component whose model each row names; {@code main} if absent. It filters nothing
+ * @param rollout name or id of a rollout. It selects the reports of both arms, and implies its component
  */
 public record ReportQuery(
         @Nullable String site,
@@ -22,7 +23,8 @@ public record ReportQuery(
         boolean lateOnly,
         @Nullable String cursor,
         int limit,
-        @Nullable String component) {
+        @Nullable String component,
+        @Nullable String rollout) {
     public static final int DEFAULT_LIMIT = 1000;
 
     public ReportQuery {
@@ -41,10 +43,10 @@ public record ReportQuery(
             boolean lateOnly,
             @Nullable String cursor,
             int limit) {
-        this(site, robotId, from, to, lateOnly, cursor, limit, null);
+        this(site, robotId, from, to, lateOnly, cursor, limit, null, null);
     }
 
     public ReportQuery withCursor(String nextCursor) {
-        return new ReportQuery(site, robotId, from, to, lateOnly, nextCursor, limit, component);
+        return new ReportQuery(site, robotId, from, to, lateOnly, nextCursor, limit, component, rollout);
     }
 }

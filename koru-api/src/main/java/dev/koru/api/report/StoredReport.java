@@ -23,6 +23,11 @@ import org.jspecify.annotations.Nullable;
  * @param posted the row is no report, but an incident that a server posted. It has one counter, the sequence number 0 and
  *     a hash of its idempotency key as the session id
  * @param model name of the model; absent in an export of an archive
+ * @param hardwareRevision that of the robot's cohort when the report ended; absent if unknown, as in an export of an archive
+ * @param task likewise
+ * @param component the component to which the model, the rollout and the arm refer
+ * @param rollout name of the rollout that targeted the cohort when the report ended; absent if there was none
+ * @param arm {@code candidate} if the robot ran that rollout's model, and otherwise {@code control}; absent without a rollout
  */
 public record StoredReport(
         String robotId,
@@ -41,7 +46,12 @@ public record StoredReport(
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, List<Double>> values,
         boolean posted,
-        @Nullable String model) {
+        @Nullable String model,
+        @Nullable String hardwareRevision,
+        @Nullable String task,
+        @Nullable String component,
+        @Nullable String rollout,
+        @Nullable String arm) {
     /** Creates a report without named metrics. */
     public StoredReport(
             String robotId,
@@ -70,6 +80,11 @@ public record StoredReport(
                 Map.of(),
                 Map.of(),
                 false,
+                null,
+                null,
+                null,
+                null,
+                null,
                 null);
     }
 }

@@ -31,7 +31,12 @@ class ReportCsvTest {
             Map.of("bumps", 2L),
             Map.of("cycle", List.of(4.2, 5.0)),
             true,
-            "picker-1");
+            "picker-1",
+            "rev-a",
+            "-pick",
+            "main",
+            "spring",
+            "candidate");
     private static final byte[] EXPORT =
             (ReportCsv.formatHeader() + ReportCsv.formatRows(List.of(REPORT))).getBytes(UTF_8);
 
@@ -39,7 +44,8 @@ class ReportCsvTest {
     void escapesFormulas() {
         assertThat(ReportCsv.formatRows(List.of(REPORT)))
                 .startsWith("'=1+1,")
-                .endsWith(",true,true,1,2,3,4,5,\"{\"\"bumps\"\":2}\",\"{\"\"cycle\"\":[4.2,5.0]}\",true,picker-1\n");
+                .endsWith(
+                        ",true,true,1,2,3,4,5,\"{\"\"bumps\"\":2}\",\"{\"\"cycle\"\":[4.2,5.0]}\",true,picker-1,rev-a,'-pick,main,spring,candidate\n");
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.koru.cli.cluster;
 
 import dev.koru.cli.common.ClusterDirectoryOption;
 import dev.koru.cli.common.ExitCodes;
+import dev.koru.cli.common.FileLocations;
 import dev.koru.cli.common.OutputOptions;
 import dev.koru.server.ClusterDirectory;
 import dev.koru.server.backup.ClusterRebuilder;
@@ -22,14 +23,21 @@ final class DrillCommand implements Callable<Integer> {
     @Mixin
     OutputOptions output;
 
-    @Parameters(index = "0", paramLabel = "BACKUP", description = "File written by 'cluster backup'.")
-    Path backupFile;
+    @Parameters(
+            index = "0",
+            paramLabel = "BACKUP",
+            description = "File or s3://BUCKET/KEY written by 'cluster backup'.")
+    String backupLocation;
 
     @Parameters(index = "1", paramLabel = "DIRECTORY", description = "The cluster directory to create.")
     Path drillDirectory;
 
     @Override
     public Integer call() throws IOException {
+        return FileLocations.readFile(backupLocation, this::createDrill);
+    }
+
+    private int createDrill(Path backupFile) throws IOException {
         ClusterRebuilder rebuilder =
                 ClusterRebuilder.open(new ClusterDirectory(clusterDirectory.getDirectory()), backupFile);
         output.printResult(

@@ -3,6 +3,7 @@ package dev.koru.cli.cluster;
 import dev.koru.api.json.Yaml;
 import dev.koru.cli.common.ClusterDirectoryOption;
 import dev.koru.cli.common.ExitCodes;
+import dev.koru.cli.common.FileLocations;
 import dev.koru.cli.common.OutputOptions;
 import dev.koru.server.ClusterDirectory;
 import dev.koru.server.backup.ClusterRebuilder;
@@ -23,8 +24,11 @@ final class RebuildCommand implements Callable<Integer> {
     @Mixin
     OutputOptions output;
 
-    @Parameters(index = "0", paramLabel = "BACKUP", description = "File written by 'cluster backup'.")
-    Path backupFile;
+    @Parameters(
+            index = "0",
+            paramLabel = "BACKUP",
+            description = "File or s3://BUCKET/KEY written by 'cluster backup'.")
+    String backupLocation;
 
     @Parameters(
             index = "1",
@@ -36,6 +40,10 @@ final class RebuildCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        return FileLocations.readFile(backupLocation, this::rebuildCluster);
+    }
+
+    private int rebuildCluster(Path backupFile) throws IOException {
         ClusterDirectory directory = new ClusterDirectory(clusterDirectory.getDirectory());
         ClusterSpec spec =
                 nodesFile == null ? directory.readDescription().cluster() : Yaml.read(nodesFile, ClusterSpec.class);

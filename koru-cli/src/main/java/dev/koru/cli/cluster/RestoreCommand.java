@@ -1,6 +1,7 @@
 package dev.koru.cli.cluster;
 
 import dev.koru.cli.common.ExitCodes;
+import dev.koru.cli.common.FileLocations;
 import dev.koru.cli.common.OutputOptions;
 import dev.koru.cli.server.NodeDirectoryOption;
 import dev.koru.server.NodeRecovery;
@@ -25,18 +26,18 @@ final class RestoreCommand implements Callable<Integer> {
     @Mixin
     OutputOptions output;
 
-    @Parameters(paramLabel = "FILE", description = "File written by 'cluster backup'.")
-    Path file;
+    @Parameters(paramLabel = "FILE", description = "File or s3://BUCKET/KEY written by 'cluster backup'.")
+    String file;
 
     @Override
     public Integer call() throws IOException {
         ClusterBackup backup;
         try (NodeRecovery recovery = new NodeRecovery(nodeDirectory.getLayout())) {
-            backup = recovery.restoreController(file);
+            backup = FileLocations.readFile(file, recovery::restoreController);
         }
         Path dataDirectory = nodeDirectory.getLayout().getDataDirectory();
         output.printResult(
-                new Result(file.toString()),
+                new Result(file),
                 result -> backup.describeOmittedModels() + "Restored " + file + " into " + dataDirectory
                         + ". Start the nodes, and for each other controller run: koru node rejoin NAME --yes\n"
                         + RecoverCommand.CONTROLLER_NOTICE);

@@ -1,9 +1,9 @@
 package dev.koru.cli.common;
 
 import dev.koru.api.Validation;
+import dev.koru.runtime.ContentWriter;
 import dev.koru.runtime.LocalDisk;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -14,12 +14,6 @@ import java.nio.file.StandardOpenOption;
 /** Writes the result files of commands. */
 public final class OutputFiles {
     private OutputFiles() {}
-
-    /** Produces the content of a file. */
-    @FunctionalInterface
-    public interface ContentWriter {
-        void writeTo(OutputStream stream) throws IOException;
-    }
 
     /** Creates {@code file}, which must not exist, with owner-only permissions. A failure leaves no partial file. */
     public static void createFile(Path file, ContentWriter writer) throws IOException {

@@ -15,6 +15,7 @@ import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.security.Credentials;
 import dev.koru.security.Pem;
 import dev.koru.security.Signatures;
+import dev.koru.server.storage.S3Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -170,6 +171,6 @@ final class RegisterCommand extends ApiCommand {
     }
 
     private static Location openLocation(String path) {
-        return path.startsWith(S3Location.SCHEME) ? S3Location.open(path) : new LocalLocation(Path.of(path));
+        return S3Address.isS3Url(path) ? S3Location.open(path) : new LocalLocation(Path.of(path));
     }
 }

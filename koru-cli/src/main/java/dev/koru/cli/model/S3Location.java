@@ -2,7 +2,8 @@ package dev.koru.cli.model;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
-import dev.koru.api.Validation;
+import dev.koru.server.storage.S3Address;
+import dev.koru.server.storage.S3Store;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -23,7 +24,6 @@ import software.amazon.awssdk.services.s3.model.S3Object;
  * from its environment variables and configuration files.
  */
 final class S3Location implements Location {
-    static final String SCHEME = "s3://";
     private static final int PRECONDITION_FAILED = 412;
     private static final int NOT_FOUND = 404;
 
@@ -35,12 +35,10 @@ final class S3Location implements Location {
     private String directoryKey = "";
 
     private S3Location(String url) {
-        String[] parts = url.substring(SCHEME.length()).split("/", 2);
-        Validation.require(!parts[0].isEmpty(), "expected s3://BUCKET/KEY, but found " + Validation.quote(url));
-        bucket = parts[0];
-        key = parts.length == 1 ? "" : parts[1];
-        // Every S3-compatible store serves paths, while bucket names as hosts need DNS entries.
-        client = callStore(() -> S3Client.builder().forcePathStyle(true).build());
+        S3Address address = S3Address.parse(url);
+        bucket = address.bucket();
+        key = address.key();
+        client = callStore(S3Store::createClient);
     }
 
     static Location open(String url) {
@@ -70,12 +68,12 @@ final class S3Location implements Location {
 
     @Override
     public String describeFile(File file) {
-        return SCHEME + bucket + "/" + directoryKey + file.path();
+        return new S3Address(bucket, directoryKey + file.path()).toString();
     }
 
     @Override
     public String toString() {
-        return SCHEME + bucket + "/" + key;
+        return new S3Address(bucket, key).toString();
     }
 
     /** A listing finds the object too, and unlike a HEAD request it states why it is refused. */
@@ -104,7 +102,7 @@ final class S3Location implements Location {
             File file = toFile(object);
             Optional<String> excludedPath = findExcludedPath(file.path(), isExcluded);
             if (excludedPath.isPresent()) {
-                omissions.add(SCHEME + bucket + "/" + directoryKey + excludedPath.get() + " (excluded)");
+                omissions.add(new S3Address(bucket, directoryKey + excludedPath.get()) + " (excluded)");
             } else if (!object.key().endsWith("/") || object.size() > 0) {
                 files.add(file);
             }

@@ -1,40 +1,30 @@
 package dev.koru.cli.report;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.koru.api.Validation;
-import dev.koru.api.csv.HourlySumCsv;
-import dev.koru.api.csv.ReportCsv;
-import dev.koru.api.json.Json;
-import dev.koru.api.report.HourlySum;
 import dev.koru.api.report.StoredReport;
 import dev.koru.cli.common.ConnectionOptions;
 import dev.koru.cli.common.ExitCodes;
-import dev.koru.cli.common.OutputFiles;
+import dev.koru.cli.common.FileLocations;
 import dev.koru.cli.common.OutputOptions;
 import dev.koru.controller.api.ReportPager;
 import dev.koru.ingest.segment.ArchiveReader;
+import dev.koru.protocol.wire.ReportQuery;
 import dev.koru.runtime.LocalDisk;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
-import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "export", description = "Write all matching reports, with their late flags, to a file.")
+@Command(name = "export", description = "Write all matching reports, with their late flags, to a file or an S3 store.")
 final class ExportCommand implements Callable<Integer> {
     private static final int PAGE_SIZE = 20_000;
     private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -42,8 +32,8 @@ final class ExportCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "FILE",
             description =
-                    "File to create: CSV if it ends in .csv, JSON Lines if it ends in .jsonl. Append .gz to compress it.")
-    Path file;
+                    "File or s3://BUCKET/KEY to create. Its name ends in .parquet, .csv, .jsonl, .csv.gz or .jsonl.gz.")
+    String file;
 
     @Option(
             names = "--archive",
@@ -73,15 +63,16 @@ final class ExportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Validation.require(
-                hasExtension(".csv") || hasExtension(".jsonl"),
-                "FILE must end in .csv, .jsonl, .csv.gz or .jsonl.gz, but is " + file);
+        ExportFormat format = ExportFormat.fromFileName(file);
         Validation.require(
                 !hourly || archiveDirectory == null,
                 "--hourly needs the cluster's inventory, so it cannot be used with --archive");
-        OutputFiles.createFile(file, hasExtension(".gz") ? this::writeCompressed : this::writeContent);
+        Validation.require(
+                filter.rollout == null || archiveDirectory == null,
+                "--rollout needs the cluster's decisions, so it cannot be used with --archive");
+        FileLocations.createFile(file, stream -> format.writeFile(stream, content -> writeContent(format, content)));
         output.printResult(
-                new ExportResult(file.toString(), reportCount, lateReportCount, postedIncidentCount),
+                new ExportResult(file, reportCount, lateReportCount, postedIncidentCount),
                 result -> "Exported " + result.reportCount() + " reports (" + result.lateReportCount() + " late)"
                         + (result.postedIncidentCount() == 0
                                 ? ""
@@ -90,48 +81,35 @@ final class ExportCommand implements Callable<Integer> {
         return ExitCodes.SUCCESS;
     }
 
-    private boolean hasExtension(String extension) {
-        String name = file.toString().toLowerCase(Locale.ROOT);
-        return name.endsWith(extension) || name.endsWith(extension + ".gz");
-    }
-
-    private void writeCompressed(OutputStream stream) throws IOException {
-        GZIPOutputStream compressed = new GZIPOutputStream(stream, 1 << 16);
-        writeContent(compressed);
-        compressed.finish();
-    }
-
-    private void writeContent(OutputStream stream) throws IOException {
+    private void writeContent(ExportFormat format, OutputStream stream) throws IOException {
         if (hourly) {
-            Collection<HourlySum> sums = filter.sumReports(
-                    connection.connect(), sum -> recordProgress(sum.reportCount(), sum.lateReportCount()));
-            stream.write(hasExtension(".csv") ? HourlySumCsv.format(sums) : encodeJsonLines(sums));
-        } else {
-            writeReports(stream);
-        }
-    }
-
-    private void writeReports(OutputStream stream) throws IOException {
-        if (hasExtension(".csv")) {
-            stream.write(ReportCsv.formatHeader().getBytes(UTF_8));
-        }
-        if (archiveDirectory != null) {
-            Validation.require(Files.isDirectory(archiveDirectory), archiveDirectory + " is not a directory");
-            ArchiveReader.readReports(
-                    LocalDisk.open(archiveDirectory),
-                    ReportPager.convertQuery(filter.createQuery(PAGE_SIZE)).build(),
-                    rows -> writePage(ReportPager.convertReports(rows, modelId -> Optional.empty()), stream));
+            format.writeSums(
+                    filter.sumReports(
+                            connection.connect(), sum -> recordProgress(sum.reportCount(), sum.lateReportCount())),
+                    stream);
             return;
         }
-        for (Iterator<List<StoredReport>> pages =
-                        filter.streamPages(connection.connect(), PAGE_SIZE).iterator();
-                pages.hasNext(); ) {
-            writePage(pages.next(), stream);
+        RowWriter<StoredReport> writer = format.openReportWriter(stream);
+        if (archiveDirectory != null) {
+            Validation.require(Files.isDirectory(archiveDirectory), archiveDirectory + " is not a directory");
+            ReportQuery query =
+                    ReportPager.convertQuery(filter.createQuery(PAGE_SIZE)).build();
+            ArchiveReader.readReports(
+                    LocalDisk.open(archiveDirectory),
+                    query,
+                    rows -> writePage(ReportPager.convertArchivedReports(rows, query.getComponent()), writer));
+        } else {
+            for (Iterator<List<StoredReport>> pages =
+                            filter.streamPages(connection.connect(), PAGE_SIZE).iterator();
+                    pages.hasNext(); ) {
+                writePage(pages.next(), writer);
+            }
         }
+        writer.finishFile();
     }
 
-    private void writePage(List<StoredReport> reports, OutputStream stream) throws IOException {
-        stream.write(hasExtension(".csv") ? ReportCsv.formatRows(reports).getBytes(UTF_8) : encodeJsonLines(reports));
+    private void writePage(List<StoredReport> reports, RowWriter<StoredReport> writer) throws IOException {
+        writer.writeRows(reports);
         long postedCount = reports.stream().filter(StoredReport::posted).count();
         postedIncidentCount += postedCount;
         recordProgress(
@@ -146,14 +124,5 @@ final class ExportCommand implements Callable<Integer> {
             lastProgressNanos = System.nanoTime();
             output.printProgress("Exported " + reportCount + " reports so far");
         }
-    }
-
-    private static byte[] encodeJsonLines(Collection<?> rows) {
-        ByteArrayOutputStream lines = new ByteArrayOutputStream();
-        for (Object row : rows) {
-            lines.writeBytes(Json.encode(row));
-            lines.write('\n');
-        }
-        return lines.toByteArray();
     }
 }

@@ -40,11 +40,18 @@ final class ReportFilter {
     @Option(names = "--late", description = "Only reports that were over 10 s old on arrival.")
     boolean lateOnly;
 
+    @Option(
+            names = "--rollout",
+            paramLabel = "ROLLOUT",
+            description = "Only the reports of this rollout's candidate and control arms.")
+    @Nullable
+    String rollout;
+
     @Mixin
     ComponentOption component;
 
     ReportQuery createQuery(int pageSize) {
-        return new ReportQuery(site, robotId, from, to, lateOnly, null, pageSize, component.getName());
+        return new ReportQuery(site, robotId, from, to, lateOnly, null, pageSize, component.getName(), rollout);
     }
 
     /** Returns the matching reports, fetching each page when the stream reaches it. */

@@ -23,7 +23,8 @@ record Exposure(Instant from, Instant to, List<HourlySum> hours, List<HourlySum>
         List<HourlySum> hours = from.isBefore(to)
                 ? mergeSums(
                         client.reports()
-                                .streamHourlySums(new ReportQuery(null, null, from, to, false, null, 0, component)),
+                                .streamHourlySums(
+                                        new ReportQuery(null, null, from, to, false, null, 0, component, null)),
                         UnaryOperator.identity())
                 : List.of();
         return new Exposure(from, to, hours, mergeSums(hours.stream(), hour -> from));

@@ -14,7 +14,6 @@ import dev.koru.cluster.SitePartitions;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Cohorts;
-import dev.koru.controller.state.ComponentStates;
 import dev.koru.protocol.Components;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.IngestRequest;
@@ -31,7 +30,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.LongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -43,28 +41,43 @@ public record ReportPager(PartitionCaller partitions, Executor worker) {
     private record Page(StoredReportPage content, @Nullable String nextCursor) {}
 
     CompletableFuture<ReportPage> readPage(ControllerState state, ReportQuery query) {
-        ModelNames models = new ModelNames(state);
-        return fetchPage(state, query, false)
-                .thenApply(page -> new ReportPage(
-                        convertReports(
-                                page.content().getReportsList(), modelId -> Optional.of(models.getName(modelId))),
-                        page.nextCursor()));
+        RolloutScope scope = new RolloutScope(state, query);
+        return fetchPage(state, query, scope, false).thenApply(page -> {
+            ModelNames models = new ModelNames(state);
+            List<StoredReport> reports = new ArrayList<>();
+            for (var row : page.content().getReportsList()) {
+                Optional<RolloutScope.Assignment> assignment = scope.findAssignment(
+                        List.of(row.getSiteName(), row.getHardwareRevision(), row.getTask()),
+                        row.getModelId(),
+                        row.getEndEpochMillis());
+                if (row.getGapReportCount() == 0 && scope.isSelected(assignment)) {
+                    reports.add(convertReport(row, models.getName(row.getModelId()), scope.getComponent(), assignment));
+                }
+            }
+            return new ReportPage(reports, page.nextCursor());
+        });
     }
 
     CompletableFuture<HourlySumPage> readSums(ControllerState state, ReportQuery query) {
+        RolloutScope scope = new RolloutScope(state, query);
         ModelNames models = new ModelNames(state);
-        return fetchPage(state, query, true)
+        return fetchPage(state, query, scope, true)
                 .thenApply(page -> new HourlySumPage(
                         page.content().getSumsList().stream()
+                                .filter(sum -> query.rollout() == null
+                                        || scope.isSelected(scope.findAssignment(
+                                                List.of(sum.getSiteName(), sum.getHardwareRevision(), sum.getTask()),
+                                                sum.getModelId(),
+                                                sum.getStartEpochMillis())))
                                 .map(sum -> convertSum(sum, models))
                                 .toList(),
                         page.nextCursor()));
     }
 
     /** Completes on the worker. */
-    private CompletableFuture<Page> fetchPage(ControllerState state, ReportQuery query, boolean summed) {
-        List<Integer> partitionIds =
-                selectPartitions(ComponentStates.selectByName(state, query.component()), query.site());
+    private CompletableFuture<Page> fetchPage(
+            ControllerState state, ReportQuery query, RolloutScope scope, boolean summed) {
+        List<Integer> partitionIds = selectPartitions(state, query.site());
         Matcher cursor = CURSOR.matcher(
                 Objects.requireNonNullElse(query.cursor(), formatCursor(partitionIds.get(0), ByteString.EMPTY)));
         Validation.require(
@@ -72,14 +85,21 @@ public record ReportPager(PartitionCaller partitions, Executor worker) {
                 "cursor does not belong to this query");
         int partitionId = Integer.parseInt(cursor.group(1));
         IngestRequest request = IngestRequest.newBuilder()
-                .setReportQuery(convertQuery(query).setSummed(summed).setPageToken(ByteString.fromHex(cursor.group(2))))
+                .setReportQuery(scope.narrowQuery(convertQuery(query))
+                        .setIncludeCohorts(true)
+                        .setSummed(summed)
+                        .setPageToken(ByteString.fromHex(cursor.group(2))))
                 .build();
         return partitions
                 .sendRequest(partitionId, request, PartitionCaller.QUERY_TIMEOUT)
                 .thenApplyAsync(
                         response -> {
                             StoredPartitions.requireAttached(state.getTopology(), response.getPartitionCount());
-                            return parsePage(response.getReportPage(), partitionId, partitionIds);
+                            Page page = parsePage(response.getReportPage(), partitionId, partitionIds);
+                            if (query.rollout() != null) {
+                                requireCohorts(page.content(), partitionId);
+                            }
+                            return page;
                         },
                         worker);
     }
@@ -103,6 +123,14 @@ public record ReportPager(PartitionCaller partitions, Executor worker) {
                 nextIndex < partitionIds.size()
                         ? formatCursor(partitionIds.get(nextIndex), page.getNextPageToken())
                         : null);
+    }
+
+    private static void requireCohorts(StoredReportPage page, int partitionId) {
+        if (!page.getHasCohorts() && page.getReportsCount() + page.getSumsCount() > 0) {
+            throw ApiException.conflict(
+                    "the leader of partition " + partitionId
+                            + " runs an earlier release, which cannot select the reports of a rollout; upgrade the ingest nodes");
+        }
     }
 
     private static HourlySum convertSum(StoredReportPage.Sum sum, ModelNames models) {
@@ -156,17 +184,20 @@ public record ReportPager(PartitionCaller partitions, Executor worker) {
         return query.lateOnly() ? converted.setLate(true) : converted;
     }
 
-    /** Omits the gaps. */
-    public static List<StoredReport> convertReports(
-            List<dev.koru.protocol.wire.StoredReport> rows, LongFunction<Optional<String>> modelNames) {
+    /** Omits the gaps. The rows lack what only a cluster knows: model names, cohorts and rollouts. */
+    public static List<StoredReport> convertArchivedReports(
+            List<dev.koru.protocol.wire.StoredReport> rows, String component) {
         return rows.stream()
                 .filter(row -> row.getGapReportCount() == 0)
-                .map(row ->
-                        convertReport(row, modelNames.apply(row.getModelId()).orElse(null)))
+                .map(row -> convertReport(row, null, component, Optional.empty()))
                 .toList();
     }
 
-    private static StoredReport convertReport(dev.koru.protocol.wire.StoredReport report, @Nullable String modelName) {
+    private static StoredReport convertReport(
+            dev.koru.protocol.wire.StoredReport report,
+            @Nullable String modelName,
+            String component,
+            Optional<RolloutScope.Assignment> assignment) {
         Map<String, Long> counters = new TreeMap<>();
         Map<String, List<Double>> values = new TreeMap<>();
         for (var reading : report.getReadingsList()) {
@@ -197,6 +228,11 @@ public record ReportPager(PartitionCaller partitions, Executor worker) {
                 counters,
                 values,
                 report.getPosted(),
-                modelName);
+                modelName,
+                report.getHardwareRevision().isEmpty() ? null : report.getHardwareRevision(),
+                report.getTask().isEmpty() ? null : report.getTask(),
+                Components.toDisplayName(component),
+                assignment.map(found -> found.rollout().getName()).orElse(null),
+                assignment.map(RolloutScope.Assignment::arm).orElse(null));
     }
 }

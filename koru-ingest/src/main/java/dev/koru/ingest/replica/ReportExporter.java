@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.koru.cluster.ClusterView;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.segment.BlockingWorker;
+import dev.koru.ingest.segment.CohortResolver;
 import dev.koru.ingest.segment.ReportFilter;
 import dev.koru.ingest.segment.SegmentId;
 import dev.koru.ingest.segment.SegmentScanner;
@@ -13,12 +14,14 @@ import dev.koru.ingest.state.PartitionQueries;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.ReportQuery;
+import dev.koru.protocol.wire.StoredReport;
 import dev.koru.protocol.wire.StoredReportPage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /**
  * Answers report queries on the leader. The first page seals the open segment, so an export reads immutable files,
@@ -130,13 +133,12 @@ final class ReportExporter {
         SegmentId id = next.get();
         long offset = id.number() == cursor.segmentNumber() ? cursor.offset() : 0;
         SegmentScanner.Position start = new SegmentScanner.Position(id, filter, offset);
-        PageReader reader = query.getSummed()
-                ? createSumReader(start)
-                : (file, page) -> scanner.scanSegment(start, file, query.getLimit(), page::addReports);
+        PageReader reader = query.getSummed() ? createSumReader(start, query) : createReportReader(start, query);
         return fetcher.readSegment(id)
                 .thenCompose(content -> worker.submitTask(() -> {
-                    StoredReportPage.Builder page =
-                            StoredReportPage.newBuilder().setNextPageToken(cursor.createToken(id.number() + 1, 0));
+                    StoredReportPage.Builder page = StoredReportPage.newBuilder()
+                            .setHasCohorts(query.getIncludeCohorts())
+                            .setNextPageToken(cursor.createToken(id.number() + 1, 0));
                     if (content.isEmpty()) {
                         page.setLostSegmentCount(1);
                     } else {
@@ -148,7 +150,14 @@ final class ReportExporter {
                 }));
     }
 
-    private PageReader createSumReader(SegmentScanner.Position start) {
+    private PageReader createReportReader(SegmentScanner.Position start, ReportQuery query) {
+        UnaryOperator<StoredReport> completer =
+                query.getIncludeCohorts() ? captureCohortResolver()::addCohort : UnaryOperator.identity();
+        return (file, page) ->
+                scanner.scanSegment(start, file, query.getLimit(), report -> page.addReports(completer.apply(report)));
+    }
+
+    private CohortResolver captureCohortResolver() {
         PartitionQueries state = log.getState();
         FleetTable fleet = controllers
                 .findView()
@@ -156,7 +165,11 @@ final class ReportExporter {
                         == state.getConfiguration().getStamp().getGeneration())
                 .map(ClusterView::fleet)
                 .orElse(FleetTable.getDefaultInstance());
-        SegmentSummer summer = new SegmentSummer(state.getRobots().captureCohortResolver(fleet));
+        return state.getRobots().captureCohortResolver(fleet);
+    }
+
+    private PageReader createSumReader(SegmentScanner.Position start, ReportQuery query) {
+        SegmentSummer summer = new SegmentSummer(captureCohortResolver(), query.getBoundaryEpochMillisList());
         return (file, page) -> {
             OptionalLong nextOffset = scanner.sumSegment(start, file, MAX_SUMMED_READING_COUNT, summer);
             page.addAllSums(summer.listSums());

@@ -1,5 +1,7 @@
 package dev.koru.ingest.segment;
 
+import dev.koru.protocol.report.RobotLimits;
+
 /** Packs a block's report count with its late and gap flags into one number. */
 final class BlockShape {
     private static final int LATE = 1;
@@ -13,6 +15,13 @@ final class BlockShape {
 
     static int getReportCount(long shape) {
         return (int) (shape >>> 2);
+    }
+
+    /** Returns a lower bound of the end times of a block's reports, of which the last ended at {@code endMillis}. */
+    static long getMinEndMillis(long shape, long endMillis) {
+        long spanMillis = isGap(shape) ? 0 : (getReportCount(shape) - 1L) * RobotLimits.MAX_INTERVAL_MILLIS;
+        // The robot chooses the age, so the difference can overflow.
+        return endMillis - spanMillis > endMillis ? Long.MIN_VALUE : endMillis - spanMillis;
     }
 
     static boolean isLate(long shape) {

@@ -70,6 +70,15 @@ public final class CohortResolver {
                 .toList();
     }
 
+    /** Returns {@code report} with its hardware revision and task. */
+    public StoredReport addCohort(StoredReport report) {
+        CohortPeriod period = findPeriod(report);
+        return report.toBuilder()
+                .setHardwareRevision(period.getHardwareRevision())
+                .setTask(period.getTask())
+                .build();
+    }
+
     /** Returns the period at the report's site and time. An offline robot still reports from a site that it has left. */
     CohortPeriod findPeriod(StoredReport report) {
         CohortPeriod found = CohortPeriod.getDefaultInstance();

@@ -12,7 +12,8 @@ public record ReportFilter(
         Optional<Boolean> late,
         long fromEpochMillis,
         long toEpochMillis,
-        String component) {
+        String component,
+        Optional<ReportQuery.Cutoff> cutoff) {
     public static final ReportFilter ALL = fromQuery(ReportQuery.getDefaultInstance());
 
     public static ReportFilter fromQuery(ReportQuery query) {
@@ -23,19 +24,28 @@ public record ReportFilter(
                 query.hasLate() ? Optional.of(query.getLate()) : Optional.empty(),
                 query.hasFromEpochMillis() ? query.getFromEpochMillis() : Long.MIN_VALUE,
                 query.hasToEpochMillis() ? query.getToEpochMillis() : Long.MAX_VALUE,
-                query.getComponent());
+                query.getComponent(),
+                query.hasCutoff() ? Optional.of(query.getCutoff()) : Optional.empty());
     }
 
     /** Drops the conditions in which two copies of one report can differ. */
     ReportFilter withoutArrivalConditions() {
         return new ReportFilter(
-                robotNames, siteNames, modelId, Optional.empty(), Long.MIN_VALUE, Long.MAX_VALUE, component);
+                robotNames, siteNames, modelId, Optional.empty(), Long.MIN_VALUE, Long.MAX_VALUE, component, cutoff);
     }
 
     boolean matchesStream(ReportStream stream) {
         return (robotNames.isEmpty() || robotNames.contains(stream.robotName()))
                 && (siteNames.isEmpty() || siteNames.contains(stream.siteName()))
                 && (modelId.isEmpty() || modelId.get() == stream.getModelId(component));
+    }
+
+    /** Returns the end time from which the reports of {@code stream} may be omitted. */
+    long getCutoffEpochMillis(ReportStream stream) {
+        return cutoff.filter(
+                        limit -> !limit.hasExemptModelId() || limit.getExemptModelId() != stream.getModelId(component))
+                .map(ReportQuery.Cutoff::getEndEpochMillis)
+                .orElse(Long.MAX_VALUE);
     }
 
     boolean matchesRow(long arrivalEpochMillis, boolean isLate) {

@@ -31,6 +31,7 @@ public final class SegmentReader implements Iterator<StoredReport> {
     private final Deque<StoredReport> rowReports = new ArrayDeque<>();
     private ReportStream stream = new ReportStream("", "", 0, 0, MetricNames.EMPTY);
     private boolean streamSelected;
+    private long cutoffEpochMillis;
     private int remainingRowCount;
     private long expectedSequence;
     private long expectedArrivalMillis;
@@ -100,6 +101,7 @@ public final class SegmentReader implements Iterator<StoredReport> {
     private void startStream() {
         stream = streams.next();
         streamSelected = filter.matchesStream(stream);
+        cutoffEpochMillis = filter.getCutoffEpochMillis(stream);
         remainingRowCount = streamSizes.readInt();
         // The size of the stream's reports is of no use for skipping, because their readings are in other columns.
         streamSizes.readInt();
@@ -117,7 +119,10 @@ public final class SegmentReader implements Iterator<StoredReport> {
         expectedSequence = sequence + reportCount;
         expectedArrivalMillis = arrivalMillis + SegmentEncoder.EXPECTED_ARRIVAL_GAP_MILLIS;
         remainingRowCount--;
-        boolean selected = streamSelected && filter.matchesRow(arrivalMillis, BlockShape.isLate(shape));
+        boolean selected = streamSelected
+                && filter.matchesRow(arrivalMillis, BlockShape.isLate(shape))
+                && (cutoffEpochMillis == Long.MAX_VALUE
+                        || BlockShape.getMinEndMillis(shape, endMillis) < cutoffEpochMillis);
         int matchCount = !selected ? 0 : isGap ? 1 : reportCount;
         if (matchCount <= skipCount) {
             skipCount -= matchCount;

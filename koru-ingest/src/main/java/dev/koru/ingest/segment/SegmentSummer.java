@@ -10,19 +10,30 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
 
 /** Sums reports by cohort, model and hour. Not thread-safe. */
 public final class SegmentSummer {
     private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
 
-    private record Group(long epochHour, String siteName, String hardwareRevision, String task, long modelId) {}
+    private record Group(
+            long epochHour,
+            long startEpochMillis,
+            String siteName,
+            String hardwareRevision,
+            String task,
+            long modelId) {}
 
     private record Totals(ReportCounts.Builder counts, Map<MetricKey, MetricTotal.Builder> metrics) {}
 
     private final CohortResolver cohorts;
+    private final TreeSet<Long> boundaries;
     private final Map<Group, Totals> sums = new LinkedHashMap<>();
 
-    public SegmentSummer(CohortResolver cohorts) {
+    public SegmentSummer(CohortResolver cohorts, List<Long> boundaries) {
+        this.boundaries = new TreeSet<>(boundaries);
+        this.boundaries.add(Long.MIN_VALUE);
         this.cohorts = cohorts;
     }
 
@@ -31,6 +42,9 @@ public final class SegmentSummer {
             CohortPeriod period = cohorts.findPeriod(report);
             Group group = new Group(
                     Math.floorDiv(report.getEndEpochMillis(), HOUR_MILLIS),
+                    Math.max(
+                            Math.floorDiv(report.getEndEpochMillis(), HOUR_MILLIS) * HOUR_MILLIS,
+                            Objects.requireNonNull(boundaries.floor(report.getEndEpochMillis()))),
                     report.getSiteName(),
                     period.getHardwareRevision(),
                     period.getTask(),
@@ -72,6 +86,7 @@ public final class SegmentSummer {
     private static StoredReportPage.Sum buildSum(Group group, Totals totals) {
         StoredReportPage.Sum.Builder sum = StoredReportPage.Sum.newBuilder()
                 .setEpochHour(group.epochHour())
+                .setStartEpochMillis(group.startEpochMillis())
                 .setSiteName(group.siteName())
                 .setHardwareRevision(group.hardwareRevision())
                 .setTask(group.task())

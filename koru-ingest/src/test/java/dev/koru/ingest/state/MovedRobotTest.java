@@ -25,6 +25,7 @@ import dev.koru.protocol.wire.Summary;
 import dev.koru.protocol.wire.WorstRobots;
 import dev.koru.protocol.wire.WorstRobotsQuery;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -235,8 +236,8 @@ class MovedRobotTest {
         partition.configure(2, "tote");
         partition.restartFromSnapshot();
 
-        SegmentSummer summer =
-                new SegmentSummer(partition.getRobots().captureCohortResolver(FleetTable.getDefaultInstance()));
+        SegmentSummer summer = new SegmentSummer(
+                partition.getRobots().captureCohortResolver(FleetTable.getDefaultInstance()), List.of());
         partition.readReports().forEach(summer::addReport);
 
         assertThat(summer.listSums()).extracting(StoredReportPage.Sum::getTask).containsExactly("pick");

@@ -184,7 +184,7 @@ class SplitStateTest {
     }
 
     private static List<String> sumReports(TestPartition partition, FleetTable fleet) throws IOException {
-        SegmentSummer summer = new SegmentSummer(partition.getRobots().captureCohortResolver(fleet));
+        SegmentSummer summer = new SegmentSummer(partition.getRobots().captureCohortResolver(fleet), List.of());
         partition.readReports().forEach(summer::addReport);
         return summer.listSums().stream()
                 .map(sum -> String.join("/", sum.getSiteName(), sum.getHardwareRevision(), sum.getTask()))

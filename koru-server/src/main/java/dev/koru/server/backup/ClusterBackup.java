@@ -14,6 +14,7 @@ import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.ReleaseFile;
+import dev.koru.runtime.ContentWriter;
 import dev.koru.runtime.Disk;
 import dev.koru.transfer.DigestMismatchException;
 import dev.koru.transfer.Listings;
@@ -65,11 +66,6 @@ public record ClusterBackup(Path file, ControllerState state, boolean hasModels,
         ModelDeletedException(String modelName, Throwable cause) {
             super("model " + modelName + " was deleted during the backup", cause);
         }
-    }
-
-    /** Produces the content of a backup. */
-    public interface ContentWriter {
-        void writeTo(OutputStream stream) throws IOException;
     }
 
     /** Creates the backup's file from what {@code writer} produces, and leaves none if that fails. */

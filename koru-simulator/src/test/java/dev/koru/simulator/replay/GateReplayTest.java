@@ -244,6 +244,11 @@ class GateReplayTest {
                 Map.of("collision", 1L),
                 Map.of(),
                 true,
+                null,
+                null,
+                null,
+                null,
+                null,
                 null));
 
         ReplayResult result = replayFile("reports.csv.gz", ReportCsv.formatHeader() + ReportCsv.formatRows(reports));
