@@ -28,6 +28,14 @@ def parse_trial(text: str) -> dict[str, float] | None:
         "seconds until the robots have left": int(hold[1]) - int(onset[1]) + SWITCH_SECONDS if hold else math.inf,
         "excess until the hold": int(hold[2]) if hold else math.inf,
     }
+    total = re.search(r"the harm has caused (-?\d+) excess", later)
+    if total:
+        trial["excess in all"] = int(total[1])
+    if total and hold:
+        trial["excess after the hold"] = int(total[1]) - int(hold[2])
+    probe = re.search(r"(\d+) s  probe_started site.*?(\d+) s  rollback", later[hold.end() :], re.S) if hold else None
+    if probe:
+        trial["seconds from the probe to the rollback"] = int(probe[2]) - int(probe[1])
     for ratio in (1, 2):
         alarm = re.search(rf"tolerates x{ratio} alarms after (-?\d+) excess", later)
         trial[f"excess of the oracle that tolerates x{ratio}"] = (
@@ -40,8 +48,8 @@ def main() -> None:
     texts = [text for name in sys.argv[1:] for text in Path(name).read_text().split("Trial ")[1:]]
     trials = [trial for trial in map(parse_trial, texts) if trial]
     print(f"{len(trials)} of {len(texts)} trials had harm on a promoted model while a site node watched")
-    for name in trials[0]:
-        values = sorted(trial[name] for trial in trials)
+    for name in dict.fromkeys(name for trial in trials for name in trial):
+        values = sorted(trial[name] for trial in trials if name in trial)
         print(f"{name}: median {statistics.median(values)}, p90 {values[int(0.9 * len(values))]}")
     delays = [trial["seconds until the robots have left"] for trial in trials]
     print(

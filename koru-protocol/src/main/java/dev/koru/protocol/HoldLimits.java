@@ -12,6 +12,9 @@ public final class HoldLimits {
     /** The most holds that a robot keeps for one model. */
     public static final int MAX_HOLDS_PER_MODEL = 4;
 
+    /** A probe cannot plan its periods for a higher {@code rate_ratio}. */
+    public static final int MAX_RATE_RATIO = 100;
+
     public static final int MAX_REASON_BYTES = 200;
     private static final int MAX_NAME_BYTES = 64;
 
@@ -48,6 +51,10 @@ public final class HoldLimits {
                                 ? Hold.Source.SOURCE_LOCAL_GUARD
                                 : hold.getSource())
                 .setFlooded(hold.getFlooded())
+                .setRateRatio(
+                        Integer.compareUnsigned(hold.getRateRatio(), MAX_RATE_RATIO) > 0
+                                ? MAX_RATE_RATIO
+                                : hold.getRateRatio())
                 .setMetric(removeControlCharacters(hold.getMetric()))
                 .setReason(removeControlCharacters(hold.getReason()))
                 .build();

@@ -254,6 +254,7 @@ public final class SiteNode {
                     .setRolloutId(watch.getRolloutId())
                     .setMetric(harm.metricName())
                     .setFlooded(harm.flood())
+                    .setRateRatio(harm.getRoundedRatio())
                     .setReason(
                             harm.flood()
                                     ? "without an uplink, the site node saw a flood of " + harm.metricName()

@@ -39,7 +39,8 @@ final class CohortHolds {
                             count,
                             group.getHold().getSource(),
                             metricId,
-                            group.getHold().getFlooded()),
+                            group.getHold().getFlooded(),
+                            group.getHold().getRateRatio()),
                     (kept, added) -> added.robotCount() > kept.robotCount() ? added : kept));
         }
         List<CohortHold> holds = new ArrayList<>();
@@ -48,7 +49,8 @@ final class CohortHolds {
                 robotCounts.getOrDefault(cohortId, 0),
                 largest.source(),
                 largest.metricId(),
-                largest.flooded())));
+                largest.flooded(),
+                largest.rateRatio())));
         return holds;
     }
 

@@ -340,6 +340,8 @@ public final class ExperimentScheduler {
                     .setStartedByOdds(anomaly.hasOdds())
                     .setConfirmsGrossHarm(anomaly.confirmsGrossHarm())
                     .setClearStart(clear)
+                    .setStartedOffline(anomaly.isOffline())
+                    .setAwaitsScreening(anomaly.isOffline() && !layout.isPooled(anomaly.scope()))
                     .setMergesSites(anomaly.mergesSites())
                     .setStartedByFlood(anomaly.isFlood())
                     .setFloodScore(anomaly.isFlood() ? RandomizedReturns.START_FLOOD_SCORE : 0);

@@ -42,9 +42,8 @@ public final class HoldResponse {
 
     private static final long MAX_BACKOFF_MILLIS = Duration.ofDays(1).toMillis();
 
-    // The suspected ratios: of a command, of a site's detector, and of guards that have fired on every robot.
+    // The suspected ratios: of a command, and of guards that have fired on every robot.
     private static final double MIN_RATIO = 3;
-    private static final double DETECTOR_RATIO = 5;
     private static final double GUARD_RATIO = 30;
 
     /** Fewer flooding robots may be faulty. */
@@ -279,7 +278,7 @@ public final class HoldResponse {
                                 .sum());
         double ratio = switch (largest.source()) {
             case SOURCE_LOCAL_GUARD -> Math.max(MIN_RATIO, GUARD_RATIO * Math.min(1, heldShare));
-            case SOURCE_SITE_DETECTOR -> DETECTOR_RATIO;
+            case SOURCE_SITE_DETECTOR -> Math.max(MIN_RATIO, largest.rateRatio());
             default -> MIN_RATIO;
         };
         return Finding.ofHold(

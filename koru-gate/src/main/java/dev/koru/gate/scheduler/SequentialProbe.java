@@ -92,6 +92,7 @@ final class SequentialProbe extends Probe implements IncidentProbe {
     private final ReversalPhase reversal;
     private final OldModelCounts oldModel;
     private final RandomizedReturns returns;
+    private final ScreeningReturn screening;
     private final AgedCohorts agedCohorts;
 
     /** The sample's cohorts that may be on the candidate. */
@@ -124,6 +125,7 @@ final class SequentialProbe extends Probe implements IncidentProbe {
         reversal = new ReversalPhase(this);
         oldModel = new OldModelCounts(this, detector);
         returns = new RandomizedReturns(this, detector, oldModel);
+        screening = new ScreeningReturn(this, detector.getRates());
         agedCohorts = new AgedCohorts(this, detector);
         readCounts = Arrays.stream(metrics)
                 .mapToLong(context.eventLog::getEventCount)
@@ -235,7 +237,9 @@ final class SequentialProbe extends Probe implements IncidentProbe {
             }
             changed |= returns.finishPeriods(decision);
             boolean wasProving = record.getProving();
-            outcome = computeOutcome(decision);
+            int screenedCount = screening.countReturnedCohorts();
+            outcome = record.getAwaitsScreening() ? advanceScreening(decision) : computeOutcome(decision);
+            changed |= screenedCount != screening.countReturnedCohorts();
             withdrawCohorts();
             changed |= wasProving != record.getProving();
             if (outcome == Outcome.OPEN && record.getProving() && tickMillis >= state.getNextDrawMillis()) {
@@ -377,6 +381,13 @@ final class SequentialProbe extends Probe implements IncidentProbe {
         if (record.getHoldout()) {
             return "The rise has continued on the old model. These cohorts stay there to show whether it ends later.";
         }
+        if (record.getAwaitsScreening() && state.getCandidateExpectedCount() > 0) {
+            return String.format(
+                    Locale.ROOT,
+                    "A first return to the candidate has had %.0f events where %.1f were expected.",
+                    state.getCandidateObservedCount(),
+                    state.getCandidateExpectedCount());
+        }
         if (!record.getProving()) {
             return String.format(
                     Locale.ROOT,
@@ -406,6 +417,7 @@ final class SequentialProbe extends Probe implements IncidentProbe {
                 context.eventLog.visitEvents(metric, readCounts[index], 0, (timeMillis, cohort, flags) -> {
                     oldModel.addEvent(metricIndex, cohort, flags);
                     agedCohorts.addEvent(cohort, flags);
+                    screening.addEvent(cohort, flags);
                     returns.addEvent(metric, timeMillis, cohort, flags, decision.getRandom());
                 });
                 readCounts[index] = context.eventLog.getEventCount(metric);
@@ -446,7 +458,7 @@ final class SequentialProbe extends Probe implements IncidentProbe {
     /** A return is part of the experiment, so it also ends in a freeze window. */
     private void withdrawCohorts() {
         for (int cohort = exposedCohorts.nextSetBit(0); cohort >= 0; cohort = exposedCohorts.nextSetBit(cohort + 1)) {
-            if (returns.isReturned(cohort)) {
+            if (returns.isReturned(cohort) || screening.isReturned(cohort)) {
                 continue;
             }
             exposedCohorts.clear(cohort);
@@ -454,6 +466,16 @@ final class SequentialProbe extends Probe implements IncidentProbe {
                 context.assignments.setProbeArm(cohort, Assignments.Arm.OLD);
             }
         }
+    }
+
+    private Outcome advanceScreening(Decision decision) {
+        ScreeningReturn.Result result =
+                record.getBuildUpMillis() > 0 ? ScreeningReturn.Result.INCONCLUSIVE : screening.advanceTime(decision);
+        if (result == ScreeningReturn.Result.INCONCLUSIVE) {
+            record.setAwaitsScreening(false);
+            saveState();
+        }
+        return result == ScreeningReturn.Result.REFUTED ? Outcome.CLEAR : Outcome.OPEN;
     }
 
     private Outcome computeOutcome(Decision decision) {
@@ -608,10 +630,10 @@ final class SequentialProbe extends Probe implements IncidentProbe {
         if (record.getStartedByFlood() || testsFlood()) {
             return !testsFlood();
         }
-        double logRatio = computeReturnLogRatio();
-        if (logRatio < -REFUTING_LOG_RATIO - oldModel.getSizeScore() / 2) {
+        if (isRefutedByReturns()) {
             return true;
         }
+        double logRatio = computeReturnLogRatio();
         if (isDominantSite()) {
             // The odds test only large rises, and no wider scope would find a smaller one.
             return false;
@@ -627,6 +649,10 @@ final class SequentialProbe extends Probe implements IncidentProbe {
                         || (record.getStartedByOdds() && logRatio <= 0 && rivalLogOdds > QUIET_LOG_RATIO))
                 && detector.getLogOdds(cell) - rivalLogOdds
                         < record.getThresholdLogOdds() - RELEASE_MARGIN - oldModel.getSizeScore() / 2;
+    }
+
+    boolean isRefutedByReturns() {
+        return computeReturnLogRatio() < -REFUTING_LOG_RATIO - oldModel.getSizeScore() / 2;
     }
 
     /** Weighs the smallest rise that the anomaly allows against none, in the finished returns. This is no exact test. */

@@ -14,6 +14,7 @@ import dev.koru.gate.state.EventLog;
 import dev.koru.gate.state.Finding;
 import dev.koru.gate.state.RolloutContext;
 import dev.koru.gate.state.SavedRollout;
+import dev.koru.protocol.HoldLimits;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -82,7 +83,12 @@ public final class SiteDetector {
      *
      * @param flood whether most of the site floods. The probe then expects a flood of every held robot, and takes any burst for it
      */
-    public record Harm(String metricName, double ratio, boolean flood) {}
+    public record Harm(String metricName, double ratio, boolean flood) {
+        /** Returns the {@code rate_ratio} of its hold. */
+        public int getRoundedRatio() {
+            return (int) Math.min(HoldLimits.MAX_RATE_RATIO, Math.round(ratio));
+        }
+    }
 
     private final FleetCounts counts = new FleetCounts();
     private final EventCounter events = new EventCounter(counts);

@@ -24,6 +24,7 @@ public record Finding(
 
     private static final String HOLD_NOTE = "Robots have held themselves off the candidate because of this metric.";
     private static final String UNSPECIFIC_HOLD_NOTE = "Robots have been held off the candidate, for no single metric.";
+    private static final String LATE_NOTE = "Reports that arrived late show the rise.";
     private static final String STOPS_NOTE = "Most robots have shut down or restarted on the candidate.";
     private static final String MILD_RISE_NOTE = "The rise is small, but it has lasted.";
     private static final String ODDS_NOTE = "The latest events on the candidate point to a large rise.";
@@ -64,6 +65,10 @@ public record Finding(
                 1,
                 null,
                 allMetrics ? UNSPECIFIC_HOLD_NOTE : HOLD_NOTE);
+    }
+
+    public static Finding ofLateHarm(int scope, int metric, double observedCount, double expectedCount) {
+        return new Finding(Evidence.Rule.RULE_DETECTOR, scope, metric, observedCount, expectedCount, null, LATE_NOTE);
     }
 
     /** Returns an anomaly of the {@code MildRiseDetector}. */
@@ -110,6 +115,11 @@ public record Finding(
 
     public boolean concernsHolds() {
         return note.equals(HOLD_NOTE) || note.equals(UNSPECIFIC_HOLD_NOTE);
+    }
+
+    /** Returns whether it comes from holds or late reports. */
+    public boolean isOffline() {
+        return concernsHolds() || note.equals(LATE_NOTE);
     }
 
     public boolean confirmsGrossHarm() {

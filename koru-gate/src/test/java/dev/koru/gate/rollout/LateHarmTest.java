@@ -28,7 +28,7 @@ class LateHarmTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"10, 40, 72, KIND_SITE", "3000, 3, 72, KIND_SITE", "30, 60, 12, KIND_COHORT"})
+    @CsvSource({"10, 40, 72, KIND_SITE", "8, 120, 72, KIND_SITE", "3000, 3, 72, KIND_SITE", "30, 60, 12, KIND_COHORT"})
     void pagesAndProbesForHarmThatEndedHoursBeforeItsArrival(
             double factor, int minutes, int robotCount, Scope.Kind scopeKind) {
         fleet.startWatch(SimulatedFleet.createSpec(1));
@@ -140,6 +140,26 @@ class LateHarmTest {
         reconnect();
 
         assertThat(listPages()).isEmpty();
+        assertThat(listLateRows()).isEmpty();
+    }
+
+    /** A lasting change of the site, one of a cohort, and two shocks at once. */
+    @ParameterizedTest
+    @CsvSource({"3, 180, 72, false", "3, 180, 72, true", "5, 180, 12, false", "5, 180, 12, true", "20, 10, 72, true"})
+    void ignoresAnOutageThatCoincidesWithAnotherRise(double factor, int minutes, int robotCount, boolean allMetrics) {
+        fleet.startWatch(SimulatedFleet.createSpec(1));
+        runOutage(robot -> {}, Duration.ofMinutes(5));
+        runOutage(
+                robot -> {
+                    double outageFactor = isAtOfflineSite(robot) ? 2 : 1;
+                    double riseFactor = robot.robotId < robotCount ? factor : 1;
+                    robot.takeoverFactor = outageFactor * riseFactor;
+                    robot.pickFailureShare *= outageFactor * (allMetrics ? riseFactor : 1);
+                },
+                Duration.ofMinutes(minutes));
+        runOutage(robot -> {}, Duration.ofMinutes(5));
+        reconnect();
+
         assertThat(listLateRows()).isEmpty();
     }
 

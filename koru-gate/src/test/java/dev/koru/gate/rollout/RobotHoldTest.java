@@ -10,6 +10,7 @@ import dev.koru.gate.proto.GateSpec;
 import dev.koru.gate.state.CohortHold;
 import dev.koru.gate.state.Conditions;
 import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.HoldLimits;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateHold;
 import dev.koru.protocol.wire.GateStep.Notice.Kind;
@@ -27,6 +28,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,6 +41,7 @@ class RobotHoldTest {
     private Hold.Source source = Hold.Source.SOURCE_LOCAL_GUARD;
     private int metricId = BuiltInMetrics.TAKEOVER;
     private boolean flooded;
+    private int rateRatio = 5;
     private int readStepCount;
 
     @ParameterizedTest
@@ -58,6 +61,73 @@ class RobotHoldTest {
                 .hasSize(COHORTS_PER_SITE);
         assertThat(heldRobotIds).isEmpty();
         fleet.assertNoRollback();
+    }
+
+    /** Without events no return ends early, and with a history of none no return expects any. */
+    @ParameterizedTest
+    @CsvSource({
+        "SOURCE_SITE_COMMAND, false, true, 16",
+        "SOURCE_SITE_COMMAND, false, false, 16",
+        "SOURCE_LOCAL_GUARD, false, true, 12",
+        "SOURCE_SITE_DETECTOR, false, true, 12",
+        "SOURCE_LOCAL_GUARD, true, true, 21",
+        "SOURCE_SITE_DETECTOR, true, false, 21"
+    })
+    void goodModelReturnsToASiteWithoutEvents(
+            Hold.Source holdSource, boolean holdFlooded, boolean hasHistory, int timeoutMinutes) {
+        source = holdSource;
+        flooded = holdFlooded;
+        rateRatio = HoldLimits.MAX_RATE_RATIO;
+        startQuietWatch(hasHistory);
+        holdRobots(RobotHoldTest::isAtFirstSite);
+
+        fleet.awaitNotice(Kind.KIND_PROBE_CLEARED, Duration.ofMinutes(timeoutMinutes));
+        fleet.runFor(Duration.ofMinutes(30));
+
+        assertThat(heldRobotIds).isEmpty();
+        assertThat(fleet.listCandidateCohortIds()).hasSize(4 * COHORTS_PER_SITE);
+        assertThat(fleet.listNotices(Kind.KIND_PROBE_STARTED)).hasSize(1);
+    }
+
+    @Test
+    void newLeaderRepeatsTheScreeningReturn() {
+        source = Hold.Source.SOURCE_SITE_COMMAND;
+        startQuietWatch(true);
+        holdRobots(RobotHoldTest::isAtFirstSite);
+        fleet.awaitReturn(SimulatedFleet.listSiteCohortIds(0));
+        fleet.runFor(Duration.ofMinutes(3));
+
+        fleet.gate.failOver();
+
+        fleet.awaitNotice(Kind.KIND_PROBE_CLEARED, Duration.ofMinutes(12));
+    }
+
+    @Test
+    void screeningReturnClearsNothingWhileTheRobotsAreIdle() {
+        source = Hold.Source.SOURCE_SITE_COMMAND;
+        startQuietWatch(true);
+        holdRobots(RobotHoldTest::isAtFirstSite);
+        setBehavior(robot -> robot.working &= !isAtFirstSite(robot.robotId));
+
+        fleet.runFor(Duration.ofMinutes(30));
+
+        assertThat(fleet.listNotices(Kind.KIND_PROBE_CLEARED))
+                .noneMatch(notice -> notice.getCohortIdsList().contains(0));
+    }
+
+    @Test
+    void screeningReturnEndsAtAFloodBeforeItReachesEveryCohort() {
+        source = Hold.Source.SOURCE_SITE_COMMAND;
+        startWatch(createSpec(), robot -> {});
+        holdRobots(RobotHoldTest::isAtFirstSite);
+        setBehavior(SimulatedFleet.multiplyTakeovers(900, robot -> isAtFirstSite(robot.robotId)));
+        fleet.awaitReturn(SimulatedFleet.listSiteCohortIds(0));
+
+        assertThat(fleet.runUntil(() -> !fleet.gate.isOnCandidate(0), Duration.ofSeconds(6)))
+                .isTrue();
+        assertThat(heldRobotIds).hasSizeGreaterThanOrEqualTo(SITE_ROBOT_COUNT - 2 * ROBOTS_PER_COHORT);
+        fleet.awaitRollback(Duration.ofHours(2));
+        assertThat(fleet.listNotices(Kind.KIND_PROBE_CLEARED)).isEmpty();
     }
 
     @ParameterizedTest
@@ -270,6 +340,19 @@ class RobotHoldTest {
         setBehavior(behavior);
     }
 
+    private void startQuietWatch(boolean hasHistory) {
+        fleet.hourlyTakeoverCount = 0;
+        if (hasHistory) {
+            fleet.importHistory(age -> 1);
+        }
+        Consumer<RobotSecond> behavior = robot -> {
+            robot.hourlySafetyStopCount = 0;
+            robot.pickFailureShare = 0;
+        };
+        setBehavior(behavior);
+        fleet.startWatch(createSpec());
+    }
+
     private void setBehavior(Consumer<RobotSecond> behavior) {
         fleet.setBehavior(robot -> {
             for (; readStepCount < fleet.steps.size(); readStepCount++) {
@@ -315,7 +398,7 @@ class RobotHoldTest {
                 .collect(Collectors.groupingBy(robotId -> robotId / ROBOTS_PER_COHORT, Collectors.summingInt(id -> 1)))
                 .entrySet()
                 .stream()
-                .map(cohort -> new CohortHold(cohort.getKey(), cohort.getValue(), source, metric, flooded))
+                .map(cohort -> new CohortHold(cohort.getKey(), cohort.getValue(), source, metric, flooded, rateRatio))
                 .toList());
     }
 }

@@ -92,6 +92,9 @@ final class RolloutTrial {
                 gate.listHolds().forEach(hold -> logDecision("hold: " + hold.getMessage()));
             }
             finalHarm = harm.createResult(candidateCohorts);
+            if (finalHarm != null) {
+                logDecision("the harm has caused " + Math.round(feed.sumExcessIncidents()) + " excess incidents");
+            }
             logDecision(finalHarm != null && finalHarm.escaped() ? "end: the harm escaped" : "end");
         }
     }

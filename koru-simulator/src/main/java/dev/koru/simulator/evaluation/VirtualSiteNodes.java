@@ -155,7 +155,8 @@ final class VirtualSiteNodes implements SiteNetworkListener {
                                 cohort.getEndRobot() - cohort.firstRobot(),
                                 Hold.Source.SOURCE_SITE_DETECTOR,
                                 metricId,
-                                harm.flood()))
+                                harm.flood(),
+                                harm.getRoundedRatio()))
                         .toList());
         site.cohorts().stream()
                 .filter(cohort -> gate.isOnCandidate(cohort.index()))

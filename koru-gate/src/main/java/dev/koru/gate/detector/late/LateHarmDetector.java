@@ -6,6 +6,7 @@ import dev.koru.gate.detector.late.SiteBacklog.Part;
 import dev.koru.gate.proto.GateSpec;
 import dev.koru.gate.state.Finding;
 import dev.koru.gate.state.RolloutContext;
+import dev.koru.protocol.HoldLimits;
 import dev.koru.protocol.wire.Evidence;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,9 +30,6 @@ public final class LateHarmDetector {
 
     /** Bounds the time of one call, which delays the evidence on the same thread. */
     private static final int MAX_CHECKED_SITE_COUNT = 8;
-
-    /** A probe cannot plan its periods for a higher ratio. Critical events can have no baseline at all. */
-    private static final double MAX_SUSPECTED_RATIO = 100;
 
     private final RolloutContext context;
     private final Layout layout;
@@ -137,14 +135,15 @@ public final class LateHarmDetector {
     private LateHarm createHarm(int scope, boolean critical, Evidence.Builder evidence) {
         int metric = layout.findMetric(evidence.getMetricId());
         double count = (double) evidence.getCanary().getEventCount();
-        double expectedCount = Math.max(evidence.getCanary().getExpectedCount(), count / MAX_SUSPECTED_RATIO);
+        // Critical events can have no baseline at all.
+        double expectedCount = Math.max(evidence.getCanary().getExpectedCount(), count / HoldLimits.MAX_RATE_RATIO);
         return new LateHarm(
                 scope,
                 critical,
                 evidence.build(),
                 metric < 0 || count <= expectedCount
                         ? Optional.empty()
-                        : Optional.of(Finding.ofAnomaly(scope, metric, count, expectedCount)));
+                        : Optional.of(Finding.ofLateHarm(scope, metric, count, expectedCount)));
     }
 
     /** Counts by model outlive a rollout, so a retry finds those of the earlier attempt. */
