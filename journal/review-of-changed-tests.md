@@ -16,7 +16,7 @@ The programs waited for a file, which was created after `rollback --wait` had ex
 | SIGKILL to the agent and its Bash processes, and a restart (two runs) | **All seven programs activated the rolled-back model.** `agent status` showed `normal` and the known-good model |
 | SIGKILL to the hook's outermost `koru-hook` process, or to all four, while the agent runs | **All seven programs activated the rolled-back model** |
 
-The agent finds a run id only through a live supervisor. It could save the id, and kill by it when a supervisor dies from a signal, and at start-up.
+The agent finds a run id only through a live supervisor. It could save the id, and kill by it when a supervisor dies from a signal, and at start-up. That has [since been done](bugs/uutils-hook-timeout.md).
 
 ## New commands
 

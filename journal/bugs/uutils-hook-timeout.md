@@ -39,6 +39,20 @@ If the supervisor is itself killed during that scan, the group is already stoppe
 **The watchdog's hook.** The same race remained in a watchdog that was killed just as it began its revert. In one of four runs of `HookSwitchTest` on a loaded machine, its `activate` ran on without a timeout,
 and could have undone a later switch. Every watchdog now has a supervisor id too. Like a supervisor, it exits with its first successful hook, so that hook's programs stay.
 
+**A killed supervisor.** A [model reviewer](../review-of-changed-tests.md#hooks) sent SIGKILL to the supervisor, alone or with the agent. Every kill had begun at a live supervisor, so all seven programs activated
+the rolled-back model. The agent now chooses one id for a supervisor or watchdog and its hooks, which replaces both ids above, and creates a file with that id before the start. A supervisor that finishes its run deletes the file.
+A run is killed by its id, without any ancestor: by each shell whose child dies from a signal, by the agent when the outermost shell does, by the watchdog before its revert, and by the next agent. The watchdog no longer
+gets a process id, which had reached it only after the hook's start.
+
+| Location of the record | Judgement |
+|---|---|
+| The agent's memory | Lost with the agent. It is used as well, so a live agent needs no file |
+| The agent directory | A revert would wait for a disk that can hang. Used only if `/dev/shm` is not writable |
+| **`/dev/shm`** | Outlives every process but not the kernel, like the run |
+| A record of finished runs instead | Its loss would kill the program that controls the robot |
+
+`KilledSupervisorTest` kills each subset of a supervisor's four shells and a watchdog's three, with the others stopped, and with the same agent, the watchdog or the next agent as the successor.
+
 **Ignored signals.** Under `nohup`, the watchdog's hooks ignored SIGHUP. GNU's `timeout` had hidden that for the others. Neither the JVM nor a shell can restore a signal that was
 ignored at its start. An interactive Bash restores SIGHUP alone, but competes for the terminal, and JNA needs a writable directory for its library. Hooks now start through
 `env --default-signal`. Where `env` lacks that option (GNU before 8.31, uutils 0.0.17), they inherit what the agent ignores, which under systemd is nothing.

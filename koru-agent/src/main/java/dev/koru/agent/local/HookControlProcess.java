@@ -128,8 +128,9 @@ public final class HookControlProcess extends LocalControlProcess {
         this.hookRunner = hookRunner;
         this.fingerprints = fingerprints;
         checks = new HookModelChecks(checker, fingerprints);
+        boolean hadAbandonedRun = hookRunner.killAbandonedRuns();
         orphans = hookRunner.findProcesses();
-        previousRevertRunning = !orphans.isEmpty();
+        previousRevertRunning = hadAbandonedRun || !orphans.isEmpty();
         watchdog = new HookWatchdog(hookRunner);
         safeStop = new SafeStopHook(eventLoop, hookRunner, this::onSafeStopExit);
         retryTimer = new DeadlineTimer(eventLoop, this::retryFallback);
@@ -627,8 +628,7 @@ public final class HookControlProcess extends LocalControlProcess {
             watchdog.scheduleRevert(
                     fallbackDigest,
                     Optional.ofNullable(fallbackDigest).flatMap(fingerprints::findFingerprint),
-                    deadlineMillis + WATCHDOG_GRACE_MILLIS,
-                    execution == null ? 0 : execution.getProcessId());
+                    deadlineMillis + WATCHDOG_GRACE_MILLIS);
             return true;
         } catch (IOException e) {
             LOG.error("Cannot arm the watchdog: {}", e.toString());

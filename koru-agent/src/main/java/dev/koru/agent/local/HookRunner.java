@@ -4,6 +4,7 @@ import dev.koru.protocol.Components;
 import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.EventLoop;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -12,19 +13,28 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Starts hooks. Each runs under a supervisor process, which kills its process tree at the timeout. Confined to the agent's event loop. */
+/**
+ * Starts hooks. Each runs under a supervisor process, which kills its process tree at the timeout. A run that its supervisor
+ * did not finish is killed before its result is reported, and one of an earlier agent before the next hook starts. Confined
+ * to the agent's event loop.
+ */
 public final class HookRunner {
     private static final Logger LOG = LoggerFactory.getLogger(HookRunner.class);
 
     /** The exit code of a hook that could not be started. */
     private static final int NOT_STARTED = -1;
 
+    /** A process that signal N has killed has the exit code 128 + N. */
+    private static final int MIN_SIGNAL_EXIT_CODE = 129;
+
+    private static final int MAX_SIGNAL_EXIT_CODE = 192;
+
+    private static final String RECORD_PREFIXES_VARIABLE = "KORU_RUN_RECORD_PREFIXES";
     private static final String PROCESS_NAME = "koru-hook";
     private static final List<String> SCRIPT_NAMES = List.of("hook-functions.sh", "hook-supervisor.sh");
 
@@ -48,7 +58,9 @@ public final class HookRunner {
     enum FailurePolicy {
         /** For {@code activate}, whose programs could complete its switch after a later hook has reverted it. */
         KILL_PROGRAMS,
-        KEEP_PROGRAMS
+        KEEP_PROGRAMS,
+        /** As {@link #KEEP_PROGRAMS}, and the watchdog's revert does not kill the running hook. For {@code safe_stop}. */
+        KEEP_RUNNING
     }
 
     private final EventLoop eventLoop;
@@ -57,6 +69,10 @@ public final class HookRunner {
     private final Path workingDirectory;
     private final Path modelDirectory;
     private final LogRelay logRelay = new LogRelay();
+    private final HookRunRecords records;
+
+    /** The runs that earlier agents had not finished when this one started. */
+    private List<HookRun> previousRuns;
 
     /** {@code component} is a wire name. */
     public HookRunner(EventLoop eventLoop, String component, Hooks hooks, Path workingDirectory, Path modelDirectory) {
@@ -65,6 +81,8 @@ public final class HookRunner {
         this.hooks = hooks;
         this.workingDirectory = workingDirectory;
         this.modelDirectory = modelDirectory;
+        records = new HookRunRecords(workingDirectory, componentName);
+        previousRuns = records.listRuns();
     }
 
     /** Returns what a log line adds to name the component. It is empty for the main one. */
@@ -88,17 +106,84 @@ public final class HookRunner {
         arguments.add(failurePolicy.name());
         arguments.addAll(command);
         Execution execution = new Execution(command.get(0), onExit);
+        killPreviousRuns();
         try {
-            Process process = createProcessBuilder(
-                            BashScripts.createCommand(PROCESS_NAME, SCRIPT_NAMES, arguments), variables)
-                    .start();
-            execution.process = process;
-            process.getOutputStream().close();
+            HookRun run = HookRun.create(failurePolicy);
+            try {
+                records.addRecord(run);
+            } catch (IOException e) {
+                LOG.error("Cannot record hook run {}, so only this agent can find it: {}", run.id(), e.toString());
+            }
+            Supervisor supervisor =
+                    startSupervisor(run, BashScripts.createCommand(PROCESS_NAME, SCRIPT_NAMES, arguments), variables);
+            execution.supervisor = supervisor;
+            Process process = supervisor.getProcess();
+            // The supervisor waits for this line, so no hook starts before a scan can find its run id.
+            try (OutputStream input = process.getOutputStream()) {
+                input.write('\n');
+            }
             process.onExit().thenRun(() -> execution.finish(process.exitValue(), "exit code " + process.exitValue()));
         } catch (IOException e) {
             execution.finish(NOT_STARTED, e.toString());
         }
         return execution;
+    }
+
+    /** Starts a watchdog that runs hooks. It fails if the run cannot be recorded. */
+    Supervisor startRecordedWatchdog(List<String> command, Map<String, String> variables) throws IOException {
+        HookRun run = HookRun.create(FailurePolicy.KILL_PROGRAMS);
+        records.addRecord(run);
+        return startSupervisor(run, command, variables);
+    }
+
+    /** Starts a watchdog that runs no hooks. */
+    Supervisor startUnrecordedWatchdog(List<String> command, Map<String, String> variables) throws IOException {
+        return startSupervisor(HookRun.create(FailurePolicy.KEEP_PROGRAMS), command, variables);
+    }
+
+    private Supervisor startSupervisor(HookRun run, List<String> command, Map<String, String> variables)
+            throws IOException {
+        try {
+            ProcessBuilder builder = createProcessBuilder(command, variables);
+            builder.environment().put(ProcessTrees.RUN_ID_VARIABLE, run.id());
+            return new Supervisor(run, builder.start());
+        } catch (IOException e) {
+            records.deleteRecord(run);
+            throw e;
+        }
+    }
+
+    /** Kills the runs of earlier agents that have no supervisor left. Returns true if one of them had a process. */
+    boolean killAbandonedRuns() {
+        if (previousRuns.isEmpty()) {
+            return false;
+        }
+        List<String> supervisedIds = findProcesses().stream()
+                .flatMap(process -> ProcessTrees.readVariable(process, ProcessTrees.RUN_ID_VARIABLE).stream())
+                .toList();
+        int processCount = 0;
+        for (HookRun run : previousRuns) {
+            if (!supervisedIds.contains(run.id()) && records.hasRecord(run)) {
+                processCount += killRun(run);
+            }
+        }
+        return processCount > 0;
+    }
+
+    /** Kills the runs of earlier agents that have not finished since this one started. */
+    private void killPreviousRuns() {
+        previousRuns.stream().filter(records::hasRecord).forEach(this::killRun);
+        previousRuns = List.of();
+    }
+
+    /** Returns the number of processes that {@code run} had. */
+    private int killRun(HookRun run) {
+        ProcessTrees.KillResult result = ProcessTrees.killRun(run);
+        if (run.failurePolicy() == FailurePolicy.KILL_PROGRAMS) {
+            recordSurvivors(result.survivors());
+        }
+        records.deleteRecord(run);
+        return result.processCount();
     }
 
     /** Returns the running hooks and watchdogs of this agent directory and component, whichever agent started them. */
@@ -115,19 +200,22 @@ public final class HookRunner {
                 .toList();
     }
 
-    /** Kills a hook's supervisor or a watchdog with all of its programs, and records the survivors that can switch models. */
+    /** Kills an earlier agent's supervisor or watchdog with all of its programs, and records the survivors that can switch models. */
     void killTree(ProcessHandle root) {
         List<String> arguments = ProcessTrees.readArguments(root);
         boolean switchesNoModel = BashScripts.hasProcessName(arguments, PROCESS_NAME)
-                && arguments.indexOf(FailurePolicy.KEEP_PROGRAMS.name()) == FAILURE_POLICY_INDEX;
-        List<ProcessTrees.Entry> survivors = ProcessTrees.killTree(root);
-        if (!switchesNoModel && !survivors.isEmpty()) {
+                && arguments.indexOf(FailurePolicy.KILL_PROGRAMS.name()) != FAILURE_POLICY_INDEX;
+        List<ProcessTrees.Entry> survivors = ProcessTrees.killTree(root).survivors();
+        if (!switchesNoModel) {
             recordSurvivors(survivors);
         }
     }
 
     /** Makes every later {@code activate}, also that of a watchdog or another agent, wait for {@code survivors}. */
     void recordSurvivors(List<ProcessTrees.Entry> survivors) {
+        if (survivors.isEmpty()) {
+            return;
+        }
         List<String> lines = survivors.stream()
                 .map(survivor -> survivor.process().pid() + " " + survivor.startTicks())
                 .toList();
@@ -165,18 +253,42 @@ public final class HookRunner {
         builder.environment().putAll(variables);
         builder.environment().put(COMPONENT_VARIABLE, componentName);
         builder.environment().keySet().removeAll(NOTIFICATION_VARIABLES);
-        // With an id that the agent has inherited, the kill of a hook would include the agent.
-        builder.environment().remove(ProcessTrees.RUN_ID_VARIABLE);
-        builder.environment()
-                .put(ProcessTrees.SUPERVISOR_ID_VARIABLE, UUID.randomUUID().toString());
+        builder.environment().put(RECORD_PREFIXES_VARIABLE, records.formatPathPrefixes());
         return builder;
+    }
+
+    /** The outermost process of a run of this agent. */
+    final class Supervisor {
+        private final HookRun run;
+        private final Process process;
+
+        private Supervisor(HookRun run, Process process) {
+            this.run = run;
+            this.process = process;
+        }
+
+        Process getProcess() {
+            return process;
+        }
+
+        /** Kills all processes of the run, unless the supervisor has finished it and exited by itself. */
+        void endRun() {
+            if (process.isAlive()
+                    || (process.exitValue() >= MIN_SIGNAL_EXIT_CODE && process.exitValue() <= MAX_SIGNAL_EXIT_CODE)) {
+                killRun(run);
+            } else {
+                records.deleteRecord(run);
+            }
+            // Closes the pipe.
+            process.destroyForcibly();
+        }
     }
 
     /** One run of a hook. Cancellation kills it and its descendants. */
     final class Execution implements Cancellable {
         private final String program;
         private final IntConsumer onExit;
-        private @Nullable Process process;
+        private @Nullable Supervisor supervisor;
         private boolean cancelled;
 
         private Execution(String program, IntConsumer onExit) {
@@ -186,20 +298,25 @@ public final class HookRunner {
 
         /** Returns the id of the hook's supervisor, or 0 if that did not start. */
         long getProcessId() {
-            return process == null ? 0 : process.pid();
+            return supervisor == null ? 0 : supervisor.getProcess().pid();
         }
 
         @Override
         public void cancel() {
             cancelled = true;
-            if (process != null) {
-                killTree(process.toHandle());
+            endRun();
+        }
+
+        private void endRun() {
+            if (supervisor != null) {
+                supervisor.endRun();
             }
         }
 
         private void finish(int exitCode, String description) {
             eventLoop.execute(() -> {
                 if (!cancelled) {
+                    endRun();
                     if (exitCode != 0) {
                         LOG.warn("Hook {} failed or timed out: {}", program, description);
                     }

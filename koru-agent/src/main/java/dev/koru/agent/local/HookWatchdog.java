@@ -20,17 +20,15 @@ final class HookWatchdog {
 
     HookWatchdog(HookRunner hookRunner) {
         this.hookRunner = hookRunner;
-        process = new WatchdogProcess(hookRunner, "hook-functions.sh", "hook-watchdog.sh");
+        process = new WatchdogProcess(hookRunner::startRecordedWatchdog, "hook-functions.sh", "hook-watchdog.sh");
     }
 
     /**
      * Starts or updates the watchdog.
      *
      * @param fingerprint that of the verified fallback, without which the watchdog reads the whole model
-     * @param hookProcessId the running hook, which the watchdog kills first, or 0
      */
-    void scheduleRevert(
-            @Nullable String fallbackDigest, Optional<Long> fingerprint, long deadlineMillis, long hookProcessId)
+    void scheduleRevert(@Nullable String fallbackDigest, Optional<Long> fingerprint, long deadlineMillis)
             throws IOException {
         if (!Objects.equals(fallbackDigest, armedFallbackDigest)) {
             cancelRevert();
@@ -43,8 +41,7 @@ final class HookWatchdog {
         arguments.addAll(hooks.activate());
         arguments.addAll(hooks.safeStop());
         process.writeLine(
-                deadlineMillis + " " + hookProcessId + " "
-                        + fingerprint.map(Object::toString).orElse("none"),
+                deadlineMillis + " " + fingerprint.map(Object::toString).orElse("none"),
                 arguments,
                 hookRunner.createModelVariables(Objects.requireNonNullElse(fallbackDigest, "")));
         armedDeadlineMillis = deadlineMillis;

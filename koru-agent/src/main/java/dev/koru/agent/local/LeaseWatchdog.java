@@ -31,7 +31,7 @@ public final class LeaseWatchdog implements Consumer<OptionalLong> {
 
     public LeaseWatchdog(EventLoop eventLoop, HookRunner hookRunner) {
         this.eventLoop = eventLoop;
-        process = new WatchdogProcess(hookRunner, "lease-watchdog.sh");
+        process = new WatchdogProcess(hookRunner::startUnrecordedWatchdog, "lease-watchdog.sh");
         disarmTimer = new DeadlineTimer(eventLoop, process::kill);
     }
 

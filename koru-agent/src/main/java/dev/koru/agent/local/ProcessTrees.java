@@ -6,10 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -19,16 +17,19 @@ import java.util.stream.Stream;
 
 /** Finds and kills the processes of hooks and watchdogs through Linux's {@code /proc}. */
 final class ProcessTrees {
-    /** Unique to one run of a hook, so it identifies a program that has lost its parent and left the process group. */
+    /** Unique to one {@link HookRun}, so it identifies a program that has lost its parent and left the process group. */
     static final String RUN_ID_VARIABLE = "KORU_HOOK_RUN_ID";
 
-    /** Unique to one supervisor or watchdog, so it identifies the processes that this forks between a scan and its kill. */
-    static final String SUPERVISOR_ID_VARIABLE = "KORU_HOOK_SUPERVISOR_ID";
+    /** A scan misses a process whose parent forks it and exits meanwhile, so one without a new member is repeated. */
+    private static final int FINAL_SCAN_COUNT = 2;
 
     /** The run id as a soft limit that Linux does not enforce, which a program keeps if it gets a new environment. */
     private static final Pattern RUN_ID_LIMIT = Pattern.compile("Max file locks +([0-9]{19})");
 
     record Entry(ProcessHandle process, long parentId, long groupId, long startTicks) {}
+
+    /** {@code survivors} are those of the found processes that could not be killed, because they run as another user. */
+    record KillResult(int processCount, List<Entry> survivors) {}
 
     private ProcessTrees() {}
 
@@ -53,74 +54,63 @@ final class ProcessTrees {
     }
 
     /**
-     * Kills {@code root}, its descendants, the process groups that they lead and the processes that share their
+     * Kills {@code root}, its descendants, the process groups that they lead and the processes that share its
      * {@link #RUN_ID_VARIABLE}. It does nothing after {@code root} has exited, so the programs of a completed hook keep
      * running.
-     *
-     * @return the processes that could not be killed, because they run as another user
      */
-    static List<Entry> killTree(ProcessHandle root) {
-        Optional<Entry> rootEntry = readEntry(root);
-        if (!root.isAlive() || rootEntry.isEmpty()) {
-            return List.of();
-        }
-        Optional<String> supervisorId = readVariable(root, SUPERVISOR_ID_VARIABLE);
+    static KillResult killTree(ProcessHandle root) {
+        return readEntry(root)
+                .filter(entry -> root.isAlive())
+                .map(entry -> killMembers(
+                        new HashSet<>(Set.of(root.pid())), readVariable(root, RUN_ID_VARIABLE), entry.startTicks()))
+                .orElse(new KillResult(0, List.of()));
+    }
+
+    /** Kills the processes that have the id of {@code run}, their descendants and the process groups that they lead. */
+    static KillResult killRun(HookRun run) {
+        return killMembers(new HashSet<>(), Optional.of(run.id()), run.startTicks());
+    }
+
+    private static KillResult killMembers(Set<Long> memberIds, Optional<String> runId, long startTicks) {
         List<Entry> survivors = new ArrayList<>();
-        Set<String> runIds = new HashSet<>();
-        Set<Long> memberIds = new HashSet<>(Set.of(root.pid()));
-        Set<ProcessHandle> killed = new HashSet<>();
-        // A process can fork between a scan and its signal. The next scan finds the child by its group.
-        boolean foundMember = true;
-        while (foundMember) {
-            foundMember = false;
-            for (Entry member :
-                    listMembers(memberIds, runIds, supervisorId, rootEntry.get().startTicks())) {
-                if (!killed.add(member.process())) {
+        Set<ProcessHandle> signalled = new HashSet<>();
+        // A process can fork between a scan and its signal. The next scan finds the child by its group or run id.
+        for (int emptyScanCount = 0; emptyScanCount < FINAL_SCAN_COUNT; ) {
+            emptyScanCount++;
+            for (Entry member : listMembers(memberIds, runId, startTicks)) {
+                if (!signalled.add(member.process())) {
                     continue;
                 }
-                if (member.process().destroyForcibly()) {
-                    foundMember = true;
-                } else if (member.process().isAlive()) {
+                if (member.process().destroyForcibly() || !member.process().isAlive()) {
+                    emptyScanCount = 0;
+                } else {
                     survivors.add(member);
                 }
             }
         }
-        return survivors;
+        return new KillResult(signalled.size(), survivors);
     }
 
     /**
-     * Extends {@code memberIds} by the children and group members of its processes and by those with one of {@code runIds} or with {@code supervisorId},
-     * extends that by the members' ids, and returns the members that exist.
+     * Extends {@code memberIds} by the processes with {@code runId}, and by the children and group members of all its
+     * processes. Returns the members that exist. An agent that a hook has started is no member.
      */
-    private static List<Entry> listMembers(
-            Set<Long> memberIds, Set<String> runIds, Optional<String> supervisorId, long rootStartTicks) {
-        List<Entry> entries = ProcessHandle.allProcesses()
-                .flatMap(process -> readEntry(process).stream())
-                .toList();
+    private static List<Entry> listMembers(Set<Long> memberIds, Optional<String> runId, long startTicks) {
         // Reading the environment of an unrelated process could block on its memory, so earlier ones are omitted.
-        Map<Entry, String> runIdsByEntry = new HashMap<>();
-        Optional<String> inheritedLimit = readRunIdLimit(ProcessHandle.current());
-        entries.stream()
-                .filter(entry -> entry.startTicks() >= rootStartTicks)
-                .forEach(entry -> readRunIdLimit(entry.process())
-                        .filter(limit -> !inheritedLimit.equals(Optional.of(limit)))
-                        .or(() -> readVariable(entry.process(), RUN_ID_VARIABLE))
-                        .ifPresent(runId -> runIdsByEntry.put(entry, runId)));
-        supervisorId.ifPresent(id -> entries.stream()
-                .filter(entry -> entry.startTicks() >= rootStartTicks
-                        && hasVariable(entry.process(), SUPERVISOR_ID_VARIABLE, id))
-                .forEach(entry -> memberIds.add(entry.process().pid())));
+        List<Entry> entries = ProcessHandle.allProcesses()
+                .filter(process -> !process.equals(ProcessHandle.current()))
+                .flatMap(process -> readEntry(process).stream())
+                .filter(entry -> entry.startTicks() >= startTicks)
+                .toList();
+        runId.ifPresent(id -> entries.stream()
+                .map(Entry::process)
+                .filter(process -> readRunIdLimit(process).equals(runId) || hasVariable(process, RUN_ID_VARIABLE, id))
+                .forEach(process -> memberIds.add(process.pid())));
         for (int previousSize = 0; previousSize < memberIds.size(); ) {
             previousSize = memberIds.size();
             for (Entry entry : entries) {
-                String runId = runIdsByEntry.get(entry);
-                if (memberIds.contains(entry.parentId())
-                        || memberIds.contains(entry.groupId())
-                        || runIds.contains(runId)) {
+                if (memberIds.contains(entry.parentId()) || memberIds.contains(entry.groupId())) {
                     memberIds.add(entry.process().pid());
-                    if (runId != null) {
-                        runIds.add(runId);
-                    }
                 }
             }
         }

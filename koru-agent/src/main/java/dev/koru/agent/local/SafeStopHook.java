@@ -65,7 +65,7 @@ final class SafeStopHook {
                 command,
                 Map.of("KORU_REASON", reason),
                 hookRunner.getHooks().resolveTimeout(),
-                HookRunner.FailurePolicy.KEEP_PROGRAMS,
+                HookRunner.FailurePolicy.KEEP_RUNNING,
                 exitCode -> {
                     running = false;
                     if (exitCode != 0 && reason != null) {

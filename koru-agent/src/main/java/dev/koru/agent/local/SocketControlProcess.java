@@ -87,6 +87,7 @@ public final class SocketControlProcess extends LocalControlProcess {
         this.options = options;
         componentLabel = hookRunner.describeComponent();
         fallbackLoadTimer = new DeadlineTimer(eventLoop, this::onFallbackLoadTimeout);
+        hookRunner.killAbandonedRuns();
         safeStop = new SafeStopHook(eventLoop, hookRunner, succeeded -> {});
         awaitingPreviousProcess = options.previouslyAttached();
         // That process repeats a number of the previous agent, which must confirm nothing. The clock outlives an agent.

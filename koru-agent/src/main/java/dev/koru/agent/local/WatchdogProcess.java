@@ -1,6 +1,7 @@
 package dev.koru.agent.local;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -11,12 +12,16 @@ import org.jspecify.annotations.Nullable;
 final class WatchdogProcess {
     private static final String PROCESS_NAME = "koru-watchdog";
 
-    private final HookRunner hookRunner;
-    private final List<String> scriptNames;
-    private @Nullable Process process;
+    interface Launcher {
+        HookRunner.Supervisor startWatchdog(List<String> command, Map<String, String> variables) throws IOException;
+    }
 
-    WatchdogProcess(HookRunner hookRunner, String... scriptNames) {
-        this.hookRunner = hookRunner;
+    private final Launcher launcher;
+    private final List<String> scriptNames;
+    private HookRunner.@Nullable Supervisor supervisor;
+
+    WatchdogProcess(Launcher launcher, String... scriptNames) {
+        this.launcher = launcher;
         this.scriptNames = List.of(scriptNames);
     }
 
@@ -26,38 +31,38 @@ final class WatchdogProcess {
 
     /** Starts the script first, unless it is running. */
     void writeLine(String line, List<String> arguments, Map<String, String> variables) throws IOException {
-        if (process == null || !process.isAlive()) {
-            List<String> command = BashScripts.createCommand(PROCESS_NAME, scriptNames, arguments);
-            process = hookRunner.createProcessBuilder(command, variables).start();
+        if (supervisor == null || !supervisor.getProcess().isAlive()) {
+            kill();
+            supervisor =
+                    launcher.startWatchdog(BashScripts.createCommand(PROCESS_NAME, scriptNames, arguments), variables);
         }
-        process.getOutputStream().write((line + "\n").getBytes(StandardCharsets.UTF_8));
-        process.getOutputStream().flush();
+        OutputStream input = supervisor.getProcess().getOutputStream();
+        input.write((line + "\n").getBytes(StandardCharsets.UTF_8));
+        input.flush();
     }
 
     boolean isStarted() {
-        return process != null;
+        return supervisor != null;
     }
 
     /** Completes when the script has exited. */
     CompletableFuture<?> closeInput() {
-        if (process == null) {
+        if (supervisor == null) {
             return CompletableFuture.completedFuture(null);
         }
         try {
-            process.getOutputStream().close();
+            supervisor.getProcess().getOutputStream().close();
         } catch (IOException exited) {
             // The pipe is broken only if the script has ended.
         }
-        return process.onExit();
+        return supervisor.getProcess().onExit();
     }
 
-    /** Also kills a hook that the script is running. */
+    /** Also kills a hook that the script is running, or was running when a signal killed it. */
     void kill() {
-        if (process != null) {
-            hookRunner.killTree(process.toHandle());
-            // Closes the pipe.
-            process.destroyForcibly();
-            process = null;
+        if (supervisor != null) {
+            supervisor.endRun();
+            supervisor = null;
         }
     }
 }

@@ -6,6 +6,9 @@
 # killed, because it runs as another user. HookRunner appends to it too.
 survivor_file=hook-survivors.$KORU_COMPONENT
 
+# The processes of this supervisor or watchdog that wait for the current one. Its kills omit them.
+ancestor_ids=" $$ "
+
 # Sets "fields" to those that follow the name in the file "stat" of process $1: the state at index 0, the parent at 1, the
 # process group at 2 and the start time at 19.
 read_stat_fields() {
@@ -16,19 +19,13 @@ read_stat_fields() {
   [[ -n $stat ]]
 }
 
-# As in ProcessTrees: sets "run_id" to that of process $1, or returns 1. A limit equal to "inherited_limit" is no id.
-read_run_id() {
-  local limits=
-  read -r -d '' limits <"/proc/$1/limits"
-  if [[ $limits =~ Max\ file\ locks\ +([0-9]{19}) && ${BASH_REMATCH[1]} != "$inherited_limit" ]]; then
-    run_id=${BASH_REMATCH[1]}
-    return 0
-  fi
-  while read -r -d '' run_id; do
-    if [[ $run_id == KORU_HOOK_RUN_ID=* ]]; then
-      run_id=${run_id#*=}
-      return 0
-    fi
+# As in ProcessTrees: returns 0 if process $1 has the run id $2.
+has_run_id() {
+  local content=
+  read -r -d '' content <"/proc/$1/limits"
+  [[ $content =~ Max\ file\ locks\ +$2 ]] && return 0
+  while read -r -d '' content; do
+    [[ $content != "KORU_HOOK_RUN_ID=$2" ]] || return 0
   done <"/proc/$1/environ"
   return 1
 }
@@ -41,55 +38,76 @@ kill_after_ancestors() {
   kill -KILL "$1"
 }
 
-# Extends "members" by their descendants, the process groups that they lead and the processes since "start_time" that
-# share one of their "run_ids", and kills them all. They are stopped first, so that none forks or is reparented unseen.
-# With the failure policy KILL_PROGRAMS in $1, it records the survivors.
-kill_members() {
-  local directory process_id run_id inherited_limit found_member=1
-  local -A parents=()
-  inherited_limit=$(ulimit -S -x)
-  while ((found_member)); do
-    found_member=0
+# As in ProcessTrees: kills the processes with the run id, their descendants and the process groups that they lead. They
+# are stopped first, so that none forks or is reparented unseen. With the policy KILL_PROGRAMS, it records the survivors.
+# Arguments: RUN_ID START_TICKS FAILURE_POLICY [PROCESS_GROUP_ID]
+kill_run() {
+  local directory process_id empty_scan_count=0
+  local -a fields
+  local -A members=() parents=() excluded=()
+  for process_id in $ancestor_ids $BASHPID; do
+    excluded[$process_id]=1
+  done
+  if [[ -n $4 ]]; then
+    kill -STOP -- "-$4"
+    members[$4]=1
+  fi
+  while ((empty_scan_count++ < 2)); do
     for directory in /proc/[0-9]*; do
       process_id=${directory#/proc/}
-      [[ -z ${members[$process_id]} ]] || continue
+      [[ -z ${members[$process_id]}${excluded[$process_id]} ]] || continue
       read_stat_fields "$process_id" || continue
-      if [[ -n ${members[${fields[1]}]}${members[${fields[2]}]} ]] ||
-        { ((fields[19] >= start_time)) && read_run_id "$process_id" && [[ -n ${run_ids[$run_id]} ]]; }; then
+      if ((fields[19] < $2)); then
+        excluded[$process_id]=1
+      elif [[ -n ${members[${fields[1]}]}${members[${fields[2]}]} ]] || has_run_id "$process_id" "$1"; then
         members[$process_id]=1
         parents[$process_id]=${fields[1]}
-        if kill -STOP "$process_id"; then
-          found_member=1
-        elif [[ $1 == KILL_PROGRAMS && -e $directory ]]; then
+        if kill -STOP "$process_id" || [[ ! -e $directory ]]; then
+          empty_scan_count=0
+        elif [[ $3 == KILL_PROGRAMS ]]; then
           echo "$process_id ${fields[19]}" >>"$survivor_file"
         fi
-        read_run_id "$process_id" && run_ids[$run_id]=1
       fi
     done
   done
   for process_id in "${!members[@]}"; do
     kill_after_ancestors "$process_id"
   done
-}
-
-# As in ProcessTrees: kills process $1 and everything that it has started, unless $1 has exited. $2 is its failure policy.
-kill_tree() {
-  kill -STOP "$1" || return
-  local -A members=(["$1"]=1) run_ids=()
-  local -a fields
-  read_stat_fields "$1"
-  local start_time=${fields[19]}
-  kill_members "$2"
 } 2>/dev/null
 
-# Kills what an exited hook has left running. Arguments: PROCESS_GROUP_ID RUN_ID
-kill_remaining_programs() {
-  kill -STOP -- "-$1"
-  local -A members=(["$1"]=1) run_ids=(["$2"]=1)
-  local -a fields
-  read_stat_fields "$BASHPID"
-  local start_time=${fields[19]}
-  kill_members KILL_PROGRAMS
+# Arguments: FAILURE_POLICY [PROCESS_GROUP_ID]
+kill_own_run() {
+  kill_run "$KORU_HOOK_RUN_ID" "$run_start_ticks" "$@"
+}
+
+# Returns the exit code $1 of a child process. If a signal has ended that, its descendants have no supervisor, so they are
+# killed first. $2 is the failure policy.
+kill_own_run_after_signal() {
+  if (($1 > 128 && $1 <= 192)); then
+    kill_own_run "$2"
+  fi
+  return "$1"
+}
+
+# As in HookRunRecords: sets "records" to the files of the unfinished runs whose id matches the pattern $1.
+list_run_records() {
+  local prefix record
+  records=()
+  for prefix in $KORU_RUN_RECORD_PREFIXES; do
+    # shellcheck disable=SC2231
+    for record in "$prefix".$1.*; do
+      [[ ! -O $record || -L $record ]] || records+=("$record")
+    done
+    # The later prefixes are on a disk, which can hang.
+    ((${#records[@]} == 0)) || break
+  done
+}
+
+# Marks the run as finished, so that the watchdog and the next agent keep the programs that it has left running.
+delete_own_record() {
+  local -a records
+  list_run_records "$KORU_HOOK_RUN_ID"
+  rm -f -- "${records[@]}"
 } 2>/dev/null
 
 has_running_survivor() {
@@ -101,20 +119,16 @@ has_running_survivor() {
   return 1
 } 2>/dev/null
 
-# Runs a command in its own process group, and prints its exit code, that group's id and its run id.
+# Runs a command in its own process group, and prints its exit code and that group's id.
 wait_for_hook() {
-  local uuid run_id
-  read -r uuid </proc/sys/kernel/random/uuid
-  # 19 decimal digits.
-  run_id=$((1 << 62 | 16#${uuid:0:3}${uuid:24}))
   set -m
   (
     # A hook and its programs must not inherit ignored signals. Bash cannot restore those that the agent was started
     # with, as under nohup. The second shell is there because "env" takes a path with "=" for an assignment.
     trap - TERM INT HUP
-    export KORU_HOOK_RUN_ID=$run_id
+    unset KORU_RUN_RECORD_PREFIXES
     # Linux does not enforce the limit on file locks, and a program inherits it also if it gets a new environment.
-    ulimit -S -x "$run_id" 2>/dev/null
+    ulimit -S -x "$KORU_HOOK_RUN_ID" 2>/dev/null
     if env --default-signal true 2>/dev/null; then
       set -- env --default-signal bash -c 'exec -- "$@"' hook "$@"
     fi
@@ -122,26 +136,36 @@ wait_for_hook() {
   ) </dev/null >/dev/null &
   set +m
   wait "$!" 2>/dev/null
-  echo "$? $! $run_id"
+  echo "$? $!"
+}
+
+# The subshell of run_hook, with the same arguments and result.
+enforce_timeout() {
+  local exit_code group_id
+  exec 3< <(wait_for_hook "${@:3}")
+  if read -r -t "$1" -u 3 exit_code group_id; then
+    # With 75, a hook declines a switch and has changed nothing.
+    if [[ $2 == KILL_PROGRAMS ]] && ((exit_code != 0 && exit_code != 75)); then
+      kill_own_run "$2" "$group_id"
+    fi
+  else
+    # The pipe closes early only if a signal has killed wait_for_hook.
+    exit_code=$(($? > 128 ? 124 : 137))
+    kill_own_run "$2"
+  fi
+  return "$exit_code"
 }
 
 # Arguments: TIMEOUT_SECONDS FAILURE_POLICY COMMAND... The policy is one of HookRunner.FailurePolicy.
-# Returns the command's exit code, or 137 after killing its process tree at the timeout.
-run_hook() (
-  exec 3< <(wait_for_hook "${@:3}")
-  if ! read -r -t "$1" -u 3 exit_code group_id run_id; then
-    kill_tree "$!" "$2"
-    exit 137
-  fi
-  # With 75, a hook declines a switch and has changed nothing.
-  if [[ $2 == KILL_PROGRAMS ]] && ((exit_code != 0 && exit_code != 75)); then
-    kill_remaining_programs "$group_id" "$run_id"
-  fi
-  exit "$exit_code"
-)
+# Returns the command's exit code, or 124 after killing its process tree at the timeout.
+run_hook() {
+  local ancestor_ids="$ancestor_ids $BASHPID"
+  (enforce_timeout "$@")
+  kill_own_run_after_signal "$?" "$2"
+}
 
 # Like run_hook, but an "activate" that succeeds beside a survivor is repeated after that has exited, because the survivor
-# can have undone its switch. Returns 137 if that takes over $1 seconds, which may be "unlimited".
+# can have undone its switch. Returns 124 if that takes over $1 seconds, which may be "unlimited".
 # Arguments: SURVIVOR_TIMEOUT_SECONDS TIMEOUT_SECONDS FAILURE_POLICY COMMAND...
 run_hook_until_alone() {
   if [[ $3 == KILL_PROGRAMS && -e $survivor_file ]]; then
@@ -150,7 +174,7 @@ run_hook_until_alone() {
       echo "Waiting for programs of an earlier activate hook that cannot be killed. $PWD/$survivor_file lists them." >&2
       SECONDS=0
       while has_running_survivor; do
-        [[ $1 == unlimited ]] || ((SECONDS < $1)) || return 137
+        [[ $1 == unlimited ]] || ((SECONDS < $1)) || return 124
         sleep 0.2
       done
       # The switch has started in time, so the hook must not decline its repetition.
@@ -163,3 +187,5 @@ run_hook_until_alone() {
 
 # A service manager or a terminal signals a whole process group, and a timeout or a revert must outlive the agent.
 trap '' TERM INT HUP
+read_stat_fields $$
+run_start_ticks=${fields[19]}

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Reverts to KORU_MODEL_DIGEST when standard input closes or the latest deadline passes.
 # Arguments: TIMEOUT_SECONDS ACTIVATE_ARGUMENT_COUNT ACTIVATE_ARGUMENT... SAFE_STOP_ARGUMENT...
-# Input lines: DEADLINE_MILLIS (CLOCK_BOOTTIME) HOOK_PROCESS_ID (0 if no hook runs) FINGERPRINT (or "none")
+# Input lines: DEADLINE_MILLIS (CLOCK_BOOTTIME) FINGERPRINT (or "none")
 
 shopt -s globstar dotglob nullglob
 
@@ -11,15 +11,13 @@ safe_stop=("${@:$2+3}")
 
 wait_for_agent_failure() {
   local uptime fragment line=
-  read -r deadline_millis hook_process_id fingerprint || return
+  read -r deadline_millis fingerprint || return
   # A line that was written before the deadline counts, however late this process runs.
   while read -r uptime _ </proc/uptime && { ((10#${uptime/./}0 < deadline_millis)) || read -r -t 0; }; do
     if IFS= read -r -t 0.2 fragment; then
       line+=$fragment
       deadline_millis=${line%% *}
       fingerprint=${line##* }
-      hook_process_id=${line#* }
-      hook_process_id=${hook_process_id% *}
       line=
     elif (($? > 128)); then
       line+=$fragment
@@ -65,17 +63,29 @@ is_model_intact() {
   fi
 }
 
+# Kills the unfinished runs of "activate" and "preload", also if their supervisors are dead. The agent deletes their records.
+kill_other_runs() {
+  local record run_id start_ticks failure_policy
+  local -a records
+  list_run_records '*'
+  for record in "${records[@]}"; do
+    IFS=. read -r _ run_id start_ticks failure_policy < <(echo "${record##*/}")
+    if [[ $run_id != "$KORU_HOOK_RUN_ID" && $failure_policy != KEEP_RUNNING ]]; then
+      kill_run "$run_id" "$start_ticks" "$failure_policy"
+    fi
+  done
+}
+
+stop_robot() {
+  local delay_seconds
+  for delay_seconds in 2 2 0; do
+    KORU_REASON="the agent failed and the revert did not succeed" \
+      run_hook "$timeout_seconds" KEEP_RUNNING "${safe_stop[@]}" && return
+    sleep "$delay_seconds"
+  done
+}
+
 wait_for_agent_failure
-if ((hook_process_id > 1)); then
-  # The failure policy follows "bash -c SCRIPT PROCESS_NAME TIMEOUT_SECONDS".
-  mapfile -d '' supervisor_arguments 2>/dev/null <"/proc/$hook_process_id/cmdline"
-  kill_tree "$hook_process_id" "${supervisor_arguments[5]}"
-fi
-if [[ -n $KORU_MODEL_DIGEST ]] && { is_model_unchanged || is_model_intact; } && activate_model; then
-  exit
-fi
-for delay_seconds in 2 2 0; do
-  KORU_REASON="the agent failed and the revert did not succeed" \
-    run_hook "$timeout_seconds" KEEP_PROGRAMS "${safe_stop[@]}" && exit
-  sleep "$delay_seconds"
-done
+kill_other_runs
+{ [[ -n $KORU_MODEL_DIGEST ]] && { is_model_unchanged || is_model_intact; } && activate_model; } || stop_robot
+delete_own_record

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -130,6 +131,32 @@ class HookSwitchTest implements ControlProcess.Listener {
         waitUntil(() -> !Files.exists(status));
 
         assertThat(readFile("running")).isEqualTo("old");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hookWithoutSupervisorAndWatchdogCannotUndoARevert(boolean agentDies) throws Exception {
+        runModel("good");
+        writeHook("activate", "[[ $model != new ]] || { echo $$ >pid; touch started; await release; }; switch");
+        runOnLoop(() -> applyAssignment(createPermit("good", 60_000, 600_000)));
+        waitForFile("started");
+        if (agentDies) {
+            environment.close();
+        }
+
+        killSupervisorsAndWatchdogs();
+        if (agentDies) {
+            announcedModel = "";
+            runModel("good");
+        } else {
+            waitUntil(() -> events.contains("failed new"));
+            waitForModel("good");
+        }
+        Files.createFile(directory.resolve("release"));
+        Path status = Path.of("/proc", readFile("pid"), "cwd");
+        waitUntil(() -> !Files.exists(status));
+
+        assertThat(readFile("running")).isEqualTo("good");
     }
 
     /** The new agent cannot start its own hook, because its check of the model does not end. */
@@ -747,6 +774,24 @@ class HookSwitchTest implements ControlProcess.Listener {
                 fingerprints,
                 Duration.ofMinutes(10));
         control.start(this);
+    }
+
+    /** Stops them first, so that none of them sees the death of another. */
+    private void killSupervisorsAndWatchdogs() throws Exception {
+        Path realDirectory = directory.toRealPath();
+        List<String> command = new ArrayList<>(List.of("bash", "-c", "kill -STOP \"$@\"; kill -KILL \"$@\"", "kill"));
+        for (ProcessHandle process : ProcessHandle.current().descendants().toList()) {
+            Path procDirectory = Path.of("/proc", Long.toString(process.pid()));
+            try {
+                if (Files.readString(procDirectory.resolve("cmdline")).contains("\0koru-")
+                        && Files.readSymbolicLink(procDirectory.resolve("cwd")).equals(realDirectory)) {
+                    command.add(Long.toString(process.pid()));
+                }
+            } catch (IOException exited) {
+                // It needs no signal.
+            }
+        }
+        assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
     }
 
     private void checkModel(String digest, Consumer<Boolean> onResult) {

@@ -93,11 +93,11 @@ class HookRunnerTest {
         assertThat(hasProgramExitedWithin(directory, KILL_TIMEOUT)).isTrue();
     }
 
-    /** The program is like a shell that a starting supervisor forks during its kill: detached, and without a run id. */
+    /** The program is like a shell that a starting supervisor forks during its kill: detached, and without the limit. */
     @Test
     @Timeout(60)
-    void cancellationKillsAProcessThatHasOnlyTheSupervisorId(@TempDir Path directory) throws Exception {
-        String script = "(ulimit -S -x hard; env -u KORU_HOOK_RUN_ID setsid -f %s); sleep 600";
+    void cancellationKillsAProcessThatHasOnlyTheVariable(@TempDir Path directory) throws Exception {
+        String script = "(ulimit -S -x hard; setsid -f %s); sleep 600";
 
         startHookWithProgram(script, directory, Duration.ofMinutes(1)).cancel();
 

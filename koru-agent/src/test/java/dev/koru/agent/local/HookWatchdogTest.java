@@ -41,7 +41,7 @@ class HookWatchdogTest {
         HookWatchdog watchdog =
                 new HookWatchdog(new HookRunner(null, Components.MAIN, hooks, directory, modelDirectory));
 
-        watchdog.scheduleRevert(digest, fingerprints.findFingerprint(digest), Long.MAX_VALUE, 0);
+        watchdog.scheduleRevert(digest, fingerprints.findFingerprint(digest), Long.MAX_VALUE);
         watchdog.startRevert().get();
 
         assertThat(directory.toFile().list()).containsExactly("activated");
@@ -57,21 +57,20 @@ class HookWatchdogTest {
                 ProcessTrees.readEntry(ProcessHandle.current()).stream().toList());
         HookWatchdog watchdog = new HookWatchdog(runner);
 
-        watchdog.scheduleRevert(digest, Optional.empty(), Long.MAX_VALUE, 0);
+        watchdog.scheduleRevert(digest, Optional.empty(), Long.MAX_VALUE);
         watchdog.startRevert().get();
 
         assertThat(directory.toFile().list()).contains("activated", "stopped");
     }
 
-    /** The program is like a shell that the watchdog forks during its kill: detached, and without a run id. */
+    /** The program is like a shell that the watchdog forks during its kill: detached, and without the limit. */
     @Test
     @Timeout(60)
-    void cancellationKillsAProcessThatHasOnlyTheSupervisorId() throws Exception {
-        String script =
-                "(ulimit -S -x hard; env -u KORU_HOOK_RUN_ID setsid -f sh -c 'echo $$ >id; mv id program; exec sleep 90'); sleep 90";
+    void cancellationKillsAProcessThatHasOnlyTheVariable() throws Exception {
+        String script = "(ulimit -S -x hard; setsid -f sh -c 'echo $$ >id; mv id program; exec sleep 90'); sleep 90";
         Hooks hooks = new Hooks(List.of(), List.of("true"), List.of("bash", "-c", script), 90);
         HookWatchdog watchdog = new HookWatchdog(new HookRunner(null, Components.MAIN, hooks, directory, directory));
-        watchdog.scheduleRevert(null, Optional.empty(), 1, 0);
+        watchdog.scheduleRevert(null, Optional.empty(), 1);
         Path idFile = directory.resolve("program");
         while (!Files.exists(idFile)) {
             Thread.sleep(10);
@@ -106,10 +105,10 @@ class HookWatchdogTest {
         HookWatchdog watchdog =
                 new HookWatchdog(new HookRunner(null, Components.MAIN, hooks, directory, modelDirectory));
         try {
-            watchdog.scheduleRevert(digest, Optional.empty(), Long.MAX_VALUE, 0);
+            watchdog.scheduleRevert(digest, Optional.empty(), Long.MAX_VALUE);
             Thread.sleep(500);
             assertThat(directory).isEmptyDirectory();
-            watchdog.scheduleRevert(digest, Optional.empty(), 1, 0);
+            watchdog.scheduleRevert(digest, Optional.empty(), 1);
             while (directory.toFile().list().length == 0) {
                 Thread.sleep(20);
             }
