@@ -5,6 +5,7 @@ import dev.koru.api.Validation;
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.cluster.NodeTrust;
+import dev.koru.gate.offline.GateWarmUp;
 import dev.koru.http.ApiServer;
 import dev.koru.ingest.IngestOptions;
 import dev.koru.netty.SystemEnvironment;
@@ -102,7 +103,7 @@ public final class Server {
         if (roles.contains(NodeRole.CONTROLLER) || roles.contains(NodeRole.INGEST)) {
             CompletableFuture.delayedExecutor(
                             WARM_UP_DELAY_SECONDS, TimeUnit.SECONDS, environment.createWorker("gate-warm-up"))
-                    .execute(() -> new GateWarmUp().runRollout());
+                    .execute(GateWarmUp::runSmallRollout);
         }
     }
 

@@ -221,6 +221,7 @@ public final class GateRunner {
                     .onState(scoped, rollout);
             warmUp.startOnce(state, rollout, inputs.clock());
         }
+        warmUp.observeFleet(state);
     }
 
     private void applyCounts(UpdateQueue.Entry entry) {

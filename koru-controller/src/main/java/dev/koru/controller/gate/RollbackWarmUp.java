@@ -8,6 +8,7 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.OrderBuilder;
 import dev.koru.controller.state.OrderControl;
+import dev.koru.gate.offline.GateWarmUp;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
 import dev.koru.protocol.wire.RevertOrder;
@@ -28,13 +29,25 @@ final class RollbackWarmUp {
     /** Each round applies the command twice, and JDK 17 generates a class at the 16th call of a reflective accessor. */
     private static final int ROUND_COUNT = 8;
 
+    /** From this many cohorts, uncompiled passes over them delay a rollback by tens of milliseconds. */
+    private static final int LARGE_COHORT_COUNT = 10_000;
+
     private final Identity identity;
     private final Executor worker;
     private boolean started;
+    private boolean largeRolloutsStarted;
 
     RollbackWarmUp(NodeContext context) {
         identity = context.credentials().identity();
         worker = context.environment().createWorker("controller-rollback-warm-up");
+    }
+
+    /** Compiles the gate on a worker, once the fleet of {@code state} is large. Call it on the gates' event loop. */
+    void observeFleet(ControllerState state) {
+        if (!largeRolloutsStarted && state.getInventory().getTable().getCohortsCount() >= LARGE_COHORT_COUNT) {
+            largeRolloutsStarted = true;
+            worker.execute(GateWarmUp::runLargeRollouts);
+        }
     }
 
     /** Starts the warm-up on a worker, unless an earlier call has. Call it on the gates' event loop. */

@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
 /**
  * Prints the CPU time of a controller's gate thread while takeovers rise tenfold on the candidate. The arguments are the cohort count,
  * the stage index, the seed and any of these words. With {@code observe}, the gate only observes the harm. With {@code cut}, a region
- * is lost 4 s before the onset.
+ * is lost 4 s before the onset. {@code cold} omits the warm-up for large fleets.
  */
 public final class GateTickBenchmark {
     private static final int GAUGE_PERIOD_MILLIS = 100;
@@ -48,10 +48,13 @@ public final class GateTickBenchmark {
 
     public static void main(String[] arguments) {
         List<String> words = List.of(arguments).subList(3, arguments.length);
-        // Like a server's warm-up, this loads the classes. The first rollout then has little compiled code.
-        for (int cohortCount : new int[] {400, Integer.parseInt(arguments[0]), Integer.parseInt(arguments[0])}) {
-            System.out.println(cohortCount + " cohorts");
-            new GateTickBenchmark(cohortCount, Long.parseLong(arguments[2]))
+        GateWarmUp.runSmallRollout();
+        if (!words.contains("cold")) {
+            GateWarmUp.runLargeRollouts();
+        }
+        for (int rolloutNumber = 1; rolloutNumber <= 2; rolloutNumber++) {
+            System.out.println("Rollout " + rolloutNumber);
+            new GateTickBenchmark(Integer.parseInt(arguments[0]), Long.parseLong(arguments[2]))
                     .runRollout(Integer.parseInt(arguments[1]), !words.contains("observe"), words.contains("cut"));
         }
     }
