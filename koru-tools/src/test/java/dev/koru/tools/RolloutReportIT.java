@@ -40,6 +40,14 @@ class RolloutReportIT {
                 robot.sendReport("\"pick_attempt_count\":" + ATTEMPTS_PER_REPORT);
                 Thread.sleep(1000);
             }
+            CommandResult.run("agent", "revert", "--reason=noise", "--directory=" + cluster.resolvePath("bonn-pick"))
+                    .expectExitCode(0);
+            Polling.pollUntil(
+                    () -> cluster.runCommand("robot holds --json", 0).parseJson(),
+                    holds -> holds.get("robot_count").asInt() == 1,
+                    Duration.ofMillis(500),
+                    Duration.ofMinutes(4));
+            cluster.runCommand("robot release --site bonn --reason wet-floor", 0);
         }
         cluster.runCommand("rollout rollback bonn --reason drill", 0);
         // The page omits the reports of the last 10 s.
@@ -54,6 +62,7 @@ class RolloutReportIT {
         assertThat(page)
                 .contains("Stage 1, 50%: overridden", "Stage 2, 100%: not passed", "&lt;b&gt;urgent&lt;/b&gt;", "<svg")
                 .contains("\"min_watch_seconds\" : 111", "\"min_watch_seconds\":222")
+                .contains("\"reason\":\"wet-floor\"")
                 .doesNotContain("<b>urgent");
 
         Matcher command = Pattern.compile("FILE.csv --hourly ([^<]*)").matcher(page);

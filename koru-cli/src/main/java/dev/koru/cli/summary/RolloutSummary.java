@@ -18,6 +18,7 @@ import dev.koru.api.policy.Policy;
 import dev.koru.api.policy.SigningKeyInfo;
 import dev.koru.api.robot.HoldList;
 import dev.koru.api.robot.HoldQuery;
+import dev.koru.api.robot.ReleaseRequest;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionQuery;
 import dev.koru.api.rollout.RolloutPlan;
@@ -28,10 +29,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  * @param modelSigningKey the name of the key that signed the model; absent for the operator key
  * @param policy the policy at the rollout's start
  * @param policyChanges the changes of the policy from then until the last decision
+ * @param holdReleases the releases in that time that name the model, or name no model and so ended the holds of any
  * @param exposureComplete false if the retention may have removed some of the exposure's reports
  */
 record RolloutSummary(
@@ -55,6 +59,7 @@ record RolloutSummary(
         List<RolloutPlan.PlannedTest> testsLeftToWatch,
         List<Decision> decisions,
         HoldList holds,
+        List<AuditEntry> holdReleases,
         Exposure exposure,
         boolean exposureComplete) {
     /** Reports that arrived more recently may not be readable yet. */
@@ -89,6 +94,17 @@ record RolloutSummary(
         boolean isMonitored = status.state() == RolloutState.RUNNING
                 || status.state() == RolloutState.PAUSED
                 || status.watchedUntil() != null;
+        Predicate<AuditEntry> duringRollout = entry ->
+                precedes(first.stamp(), entry.stamp()) && (isMonitored || precedes(entry.stamp(), last.stamp()));
+        List<AuditEntry> holdReleases = new ArrayList<>();
+        for (AuditEntry entry : listAuditEntries(client, "robot.release")) {
+            String model =
+                    Json.MAPPER.readValue(entry.detail(), ReleaseRequest.class).model();
+            if (duringRollout.test(entry)
+                    && (model == null || model.equals(status.modelName()) || model.equals(status.modelDigest()))) {
+                holdReleases.add(entry);
+            }
+        }
         Instant latestEnd = now.minus(STORAGE_DELAY).truncatedTo(ChronoUnit.SECONDS);
         Instant end = Collections.min(List.of(
                 latestEnd,
@@ -111,14 +127,12 @@ record RolloutSummary(
                         .orElse(null),
                 client.call(RolloutEndpoints.GET_SPEC.forName(status.id())),
                 policy,
-                policyEntries.stream()
-                        .filter(entry -> precedes(first.stamp(), entry.stamp())
-                                && (isMonitored || precedes(entry.stamp(), last.stamp())))
-                        .toList(),
+                policyEntries.stream().filter(duringRollout).toList(),
                 StageOutcome.listOutcomes(status, decisions, decision -> overrideStamps.contains(decision.stamp())),
                 client.rollouts().getPlan(status.id()).testsLeftToWatch(),
                 decisions,
                 client.call(RobotEndpoints.LIST_HOLDS, new HoldQuery(status.modelDigest(), null, null)),
+                holdReleases,
                 Exposure.fetchExposure(
                         client,
                         status.startedAt().truncatedTo(ChronoUnit.SECONDS),

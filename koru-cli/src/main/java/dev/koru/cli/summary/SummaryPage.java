@@ -195,6 +195,15 @@ record SummaryPage(RolloutSummary summary) {
                                         hold.reason())),
                         "No robot has an unreleased hold of this model."),
                 createTable(
+                        List.of("Released at", "By", "Holds of", "Request"),
+                        summary.holdReleases().stream()
+                                .map(entry -> createCells(
+                                        entry.savedAt(),
+                                        entry.actor(),
+                                        entry.targetName(),
+                                        createPreformatted(entry.detail()))),
+                        "No operator released a hold during the rollout."),
+                createTable(
                         List.of("Paged at", "Cause"),
                         summary.decisions().stream()
                                 .filter(decision -> decision.kind() == DecisionKind.PAGE)
