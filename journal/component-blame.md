@@ -98,6 +98,14 @@ At `f4f0b43e`, none of 48 seeds from 51000001, in steps of 4, rolled back a good
 51000005, 51000077, 51000133 and 51000189. In the two that were read, the required component had no model for 0 and 554 ms. Its dependent apparently had an incompatible model only as a preload or
 a fallback, which `RequirementGuard` counts and the checker did not. The checker of `46757c1f` accepts such a stop, and the four runs pass it. A preload without a permit need not count.
 
+The agent was then fixed, and that exemption removed. With the code and the faults of `cb05de8f`, the four seeds had three causes:
+
+| Change | Seeds that still fail |
+|---|---|
+| None | 4 |
+| A preload is saved for the next agent, but no other component waits for it | 3 |
+| Also: the dependents reconcile before the required component decides to stop (two stops of 0 ms), and the former fallback of a candidate that runs under a valid lease no longer counts (one of 554 ms) | 0 |
+
 ## Open
 
 - Dense metrics are not attributed. Their tests are exact, so the cost is a needless probe.

@@ -44,7 +44,7 @@ The agent finds a run id only through a live supervisor. It could save the id, a
 
 | Exemption | Judgement |
 |---|---|
-| `46757c1f`: a dependent has only been assigned an incompatible model | **It excuses a [known issue](../docs/known-issues.md#reverts)**, which failed 4 of 24 seeds and links no test that is expected to fail. It is limited to 5 s, and to assignments of the last 5 s |
+| `46757c1f`: a dependent has only been assigned an incompatible model | **It excused a bug**, which has [since been fixed](component-blame.md#the-seeded-simulation). That failed 4 of 24 seeds. The exemption was limited to 5 s, and to assignments of the last 5 s |
 | `0dd90a0f`: every fallback is incompatible | A legitimate stop. But any earlier order for the model counts, and the stop's length is not bounded |
 | A dependent's running or known-good model is incompatible | Excuses a switch to any unrevoked model, and a stop although a compatible fallback exists |
 

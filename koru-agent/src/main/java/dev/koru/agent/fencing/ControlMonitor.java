@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Delivers assignments to the control process, and stops the robot if it does not follow them in time. */
 final class ControlMonitor {
+    /** Covers the difference between the clocks of the agent and of the control process. */
+    private static final long MIN_REMAINING_LEASE_MILLIS = 1000;
+
     private final EventLoop eventLoop;
     private final ControlProcess control;
     private final long revertTimeoutMillis;
@@ -104,6 +107,15 @@ final class ControlMonitor {
     /** Returns true if the control process has left every model that its assignment does not allow. */
     boolean hasCompletedReverts() {
         return assignment != null && assignment.allowsModel(runningDigest) && !control.isSwitchPending();
+    }
+
+    /** Returns the model of the permit, if the control process runs it and has had no cause to leave it for the fallback. */
+    Optional<String> findLeasedDigest() {
+        return Optional.ofNullable(assignment == null ? null : assignment.permit())
+                .filter(permit -> permit.digest().equals(runningDigest)
+                        && !control.isSwitchPending()
+                        && permit.leaseDeadlineMillis() - eventLoop.getTimeMillis() > MIN_REMAINING_LEASE_MILLIS)
+                .map(ModelAssignment.Permit::digest);
     }
 
     void stop() {

@@ -407,8 +407,9 @@ public final class ModelSupervisor implements ControlProcess.Listener {
                 preloadDigest,
                 lease == null ? null : lease.toPermit(),
                 lease == null && !preload ? retainedDigest : null);
+        Optional<String> leasedDigest = monitor.findLeasedDigest();
         monitor.applyAssignment(assignment, waiting);
-        requirements.recordAssignment(assignment, monitor.hasCompletedReverts());
+        requirements.recordAssignment(assignment, leasedDigest, monitor.hasCompletedReverts());
         if (!monitor.isRevertPending()) {
             state.recordRevertPending(false);
         }

@@ -4,9 +4,11 @@ import dev.koru.protocol.Components;
 import dev.koru.protocol.Requirements;
 import dev.koru.protocol.wire.ModelManifest;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -33,6 +35,9 @@ public final class RequirementArbiter {
     private final SortedMap<String, Member> members = new TreeMap<>();
     private List<List<ModelManifest>> propagatedModels = List.of();
     private boolean propagating;
+
+    /** The components that are in a call of {@link #reconcileDependents}. */
+    private final Set<String> waitingComponents = new HashSet<>();
 
     void addMember(String component, Member member) {
         members.put(component, member);
@@ -75,6 +80,27 @@ public final class RequirementArbiter {
             }
         }
         return Optional.empty();
+    }
+
+    /**
+     * Reconciles the members that may run a model which forbids {@code model} for {@code component}. One that has it only as
+     * its fallback replaces that at once, so {@code component} need not stop.
+     */
+    void reconcileDependents(String component, ModelManifest model) {
+        if (!waitingComponents.add(component)) {
+            return;
+        }
+        boolean wasPropagating = propagating;
+        propagating = true;
+        members.forEach((other, member) -> {
+            if (!waitingComponents.contains(other)
+                    && member.listPossibleModels().stream()
+                            .anyMatch(dependent -> !Requirements.accepts(dependent, component, model))) {
+                member.reconcile();
+            }
+        });
+        propagating = wasPropagating;
+        waitingComponents.remove(component);
     }
 
     /** Reconciles all members until their models no longer change. Call it after each change of a member. */

@@ -45,6 +45,7 @@ final class RequirementGuard implements RequirementArbiter.Member {
         selected.map(ModelManifest::getDigest)
                 .filter(digest -> !digest.equals(state.getKnownGoodDigest()))
                 .ifPresent(state::demoteKnownGood);
+        selected.ifPresent(model -> arbiter.reconcileDependents(component, model));
         return selected.isPresent();
     }
 
@@ -57,21 +58,29 @@ final class RequirementGuard implements RequirementArbiter.Member {
         return Optional.ofNullable(state.getKnownGoodDigest()).flatMap(this::findConflict);
     }
 
-    /** With {@code revertsCompleted}, the control process has left the models of all earlier assignments. */
-    void recordAssignment(ModelAssignment assignment, boolean revertsCompleted) {
+    /**
+     * Records the models that the control process may run from now on.
+     *
+     * @param leasedDigest the model that it ran under a valid permit until {@code assignment}, so that it has not entered the
+     *     previous fallback
+     * @param revertsCompleted it has left the models of all earlier assignments
+     */
+    void recordAssignment(ModelAssignment assignment, Optional<String> leasedDigest, boolean revertsCompleted) {
         ModelAssignment.Permit permit = assignment.permit();
-        // A preloaded model counts, so that it is saved before its grant is requested.
-        List<String> digests = Stream.of(
-                        assignment.fallbackDigest(),
-                        assignment.preloadDigest(),
-                        permit == null ? null : permit.digest())
+        List<String> digests = Stream.of(assignment.fallbackDigest(), permit == null ? null : permit.digest())
                 .filter(Objects::nonNull)
                 .toList();
         digests.forEach(digest -> possibleModels.put(digest, describeModel(digest)));
+        leasedDigest.ifPresent(leased ->
+                possibleModels.keySet().removeIf(digest -> !digest.equals(leased) && !digests.contains(digest)));
         if (revertsCompleted) {
             possibleModels.keySet().retainAll(digests);
         }
-        state.recordPossibleDependents(possibleModels.values().stream()
+        // A preloaded model cannot run yet, so no other component waits for it. It is saved before its grant is requested.
+        Map<String, ModelManifest> savedModels = new LinkedHashMap<>(possibleModels);
+        Optional.ofNullable(assignment.preloadDigest())
+                .ifPresent(digest -> savedModels.put(digest, describeModel(digest)));
+        state.recordPossibleDependents(savedModels.values().stream()
                 .filter(model -> model.getRequiredVersionsCount() > 0)
                 .toList());
     }

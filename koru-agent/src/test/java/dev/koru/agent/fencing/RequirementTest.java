@@ -47,6 +47,47 @@ class RequirementTest extends SingleRobotFixture {
         assertRunning(SEE_1, GRASP_1);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"order", "hold", "probe", "rollback"})
+    void preloadedDependentDoesNotStopTheRequiredComponent(String cause) {
+        cluster.publishState(PERCEPTION, createPromotedState(SEE_2, SEE_1));
+        cluster.publishState(GRASPING, createStableState(GRASP_1));
+        runChecked(5);
+        cluster.granting = false;
+        cluster.publishState(GRASPING, createCanaryState(GRASP_1, GRASP_2, 2));
+        runChecked(2);
+        assertThat(getStatus(GRASPING).getCondition()).isEqualTo(RobotStatus.Condition.CONDITION_AWAITING_GRANT);
+        robot.componentSwitches.get(PERCEPTION).clear();
+
+        revertPerception(cause);
+        cluster.granting = true;
+        runChecked(10);
+
+        assertThat(robot.componentSwitches.get(PERCEPTION)).containsExactly(SEE_1.getDigest());
+        assertRunning(SEE_1, GRASP_1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"order", "hold", "probe", "rollback"})
+    void dependentFallbackOfAnIndependentCandidateDoesNotStopTheRequiredComponent(String cause) {
+        promoteBoth();
+        ModelManifest independent = createModel(GRASPING, 3, Map.of());
+        cluster.publishState(
+                GRASPING,
+                createCanaryState(GRASP_2, independent, 3).toBuilder()
+                        .addAllFallbacks(createPromotedState(GRASP_2, GRASP_1).getFallbacksList())
+                        .build());
+        runChecked(5);
+        assertRunning(SEE_2, independent);
+        robot.componentSwitchTimes.put(GRASPING, Duration.ofSeconds(3));
+        robot.componentSwitches.get(PERCEPTION).clear();
+
+        revertPerception(cause);
+        runChecked(10);
+
+        assertThat(robot.componentSwitches.get(PERCEPTION)).containsExactly(SEE_1.getDigest());
+    }
+
     @Test
     void dependentReturnsOnceTheRequiredModelIsKnownGoodAgain() {
         promoteBoth();

@@ -21,9 +21,6 @@ import java.util.function.LongPredicate;
  * until the end of the switch away from it.
  */
 public final class CompatibleModels {
-    /** A simulated control process confirms an assignment after at most two switches of 2 s. */
-    private static final long MAX_CONFIRMATION_MILLIS = 5000;
-
     private record Period(String component, long modelId, long startMillis, long endMillis) {}
 
     private CompatibleModels() {}
@@ -67,8 +64,7 @@ public final class CompatibleModels {
     /**
      * Returns whether a requirement forces a component to stop or to leave its assigned model at {@code timeMillis}. A dependent
      * must leave once the required component has or is going to an older version, and must stop after an order if all of its
-     * fallbacks require more. The required component must stop while the dependent still runs, and briefly if that could
-     * start an incompatible model.
+     * fallbacks require more. The required component must stop while the dependent still runs.
      */
     static boolean isForcedSwitch(
             RobotHistory robot, String component, long modelId, long timeMillis, Map<Long, ModelManifest> modelsById) {
@@ -89,14 +85,6 @@ public final class CompatibleModels {
                             && directive.getFallbackModelIdsCount() > 0
                             && hasOrder(own, directive.getKnownGoodModelId(), timeMillis)
                             && directive.getFallbackModelIdsList().stream().allMatch(incompatible::test))) {
-                return true;
-            }
-            if (modelId == 0
-                    && isStopShort(own, timeMillis)
-                    && listAssignedModels(other.getValue(), timeMillis).stream()
-                            .anyMatch(dependentId -> listDestinations(own, timeMillis).stream()
-                                    .anyMatch(requiredId ->
-                                            !accepts.test(dependentId, Map.entry(component, requiredId))))) {
                 return true;
             }
             for (Period dependent : listPeriods(other.getKey(), other.getValue())) {
@@ -131,28 +119,6 @@ public final class CompatibleModels {
                 .filter(event -> event.getTimeMillis() <= timeMillis && event.hasSwitchStartedModelId())
                 .mapToLong(RobotEvent::getSwitchStartedModelId)
                 .reduce(0, (earlier, later) -> later);
-    }
-
-    /** Returns the models that the control process may start, until it confirms the assignment of {@code timeMillis}. */
-    private static List<Long> listAssignedModels(RobotHistory history, long timeMillis) {
-        List<Long> modelIds = new ArrayList<>();
-        for (long directiveMillis : List.of(timeMillis - MAX_CONFIRMATION_MILLIS, timeMillis - 1, timeMillis)) {
-            ReceivedDirective directive = findNewestDirective(history, directiveMillis);
-            modelIds.add(directive.getKnownGoodModelId());
-            modelIds.add(directive.getCandidateModelId());
-            modelIds.addAll(directive.getFallbackModelIdsList());
-        }
-        return modelIds;
-    }
-
-    /** Returns false if the component's next switch or restart is later than a dependent's confirmation. */
-    private static boolean isStopShort(RobotHistory history, long timeMillis) {
-        return history.getEventsList().stream()
-                .filter(event -> event.getTimeMillis() >= timeMillis
-                        && (event.getSwitchStartedModelId() != 0 || event.hasAgentRunning()))
-                .findFirst()
-                .map(event -> event.getTimeMillis() <= timeMillis + MAX_CONFIRMATION_MILLIS)
-                .orElse(false);
     }
 
     private static boolean hasOrder(RobotHistory history, long modelId, long timeMillis) {

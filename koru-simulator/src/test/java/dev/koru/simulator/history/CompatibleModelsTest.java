@@ -74,20 +74,6 @@ class CompatibleModelsTest {
                 .isEqualTo(expectedForced);
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, 1500, true", "3, 7000, false", "5, 1500, false"})
-    void assignedDependentForcesOnlyAShortStop(long candidateId, long stopEndMillis, boolean expectedForced) {
-        RobotHistory.Builder main = addSwitch(RobotHistory.newBuilder(), INDEPENDENT_ID, 0);
-        main.addEventsBuilder().setTimeMillis(500).getDirectiveBuilder().setCandidateModelId(candidateId);
-        RobotHistory.Builder perception = addSwitch(RobotHistory.newBuilder(), NEW_PERCEPTION_ID, 0);
-        addSwitch(addSwitch(perception, 0, 1000), OLD_PERCEPTION_ID, stopEndMillis);
-        RobotHistory robot =
-                main.putComponentHistories("perception", perception.build()).build();
-
-        assertThat(CompatibleModels.isForcedSwitch(robot, "perception", 0, 1000, MODELS))
-                .isEqualTo(expectedForced);
-    }
-
     private static RobotHistory.Builder addSwitch(RobotHistory.Builder history, long modelId, long startMillis) {
         history.addEventsBuilder().setTimeMillis(startMillis).setSwitchStartedModelId(modelId);
         history.addEventsBuilder().setTimeMillis(startMillis + 100).setSwitchCompletedModelId(modelId);
