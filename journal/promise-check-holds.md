@@ -41,6 +41,7 @@ The temporary script inserted one wrong switch for each of its 48 expectations, 
   The agent logged the revert, and saved its state 0.1 s later. The watchdog reported it as frozen 0.8 s after the revert, and the agent was then gone. The robot stayed on its known-good model.
   The probable cause, from reading only: after a withdrawal, `LeaseWatchdog` leaves the watchdog armed for 0.8 s, and kills it from a timer after 0.5 s. `killTree` first scans all of `/proc`,
   here about 700 processes, and nothing writes a further line. It affects only control processes that omit `clock_millis`.
+  The agent now closes the watchdog's input instead, which needs no scan. The failure was not reproduced, before or after.
 - **Script: `holds.py` floods too close to the guard's threshold**, with a random rate of at most one collision a second against 14 in 20 s. The export shows at most 13 in any 20 s for `harmed-5` before
   its restart, so it was rightly not held, which caused both violations. It was held at its 14th afterwards. The other 11 robots were held in time. The script is unchanged.
 - **Script: 13801 expected `reverting`** from a rollback while no disk was writable. The answer was `outcome_unknown`, [as documented](../docs/reverts.md), and the robots reverted all the same.

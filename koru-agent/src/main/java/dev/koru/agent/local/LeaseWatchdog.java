@@ -32,7 +32,8 @@ public final class LeaseWatchdog implements Consumer<OptionalLong> {
     public LeaseWatchdog(EventLoop eventLoop, HookRunner hookRunner) {
         this.eventLoop = eventLoop;
         process = new WatchdogProcess(hookRunner::startUnrecordedWatchdog, "lease-watchdog.sh");
-        disarmTimer = new DeadlineTimer(eventLoop, process::kill);
+        // A kill would first scan all processes, which can outlast the watchdog's timeout on an overloaded robot.
+        disarmTimer = new DeadlineTimer(eventLoop, process::release);
     }
 
     /** Follows the lease deadline on the agent's clock, which is empty if no such client has a permit. */

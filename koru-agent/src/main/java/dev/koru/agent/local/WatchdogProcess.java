@@ -58,6 +58,12 @@ final class WatchdogProcess {
         return supervisor.getProcess().onExit();
     }
 
+    /** Closes the input of a script that then exits by itself. The next line starts another one. */
+    void release() {
+        CompletableFuture<?> unused = closeInput();
+        supervisor = null;
+    }
+
     /** Also kills a hook that the script is running, or was running when a signal killed it. */
     void kill() {
         if (supervisor != null) {
