@@ -9,6 +9,8 @@ import dev.koru.security.Credentials;
 import dev.koru.security.RootRole;
 import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.SelectStrategyFactory;
+import io.netty.channel.epoll.Epoll;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -63,6 +65,13 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
         this.disk = disk;
         NativeLibraries.selectDirectory(disk.getDirectory());
         this.network = new NettyNetwork(new TlsContexts(credentials, RootRole.NODE), bindHost, basePort);
+    }
+
+    /** Loads the libraries of TLS and epoll, which the first environment would otherwise do. */
+    public static void loadNativeLibraries(Path dataDirectory) {
+        NativeLibraries.selectDirectory(dataDirectory);
+        OpenSsl.isAvailable();
+        Epoll.isAvailable();
     }
 
     /** Creates a network for outgoing connections under another identity, on the event loops of this environment. */

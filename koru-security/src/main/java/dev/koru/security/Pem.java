@@ -2,9 +2,6 @@ package dev.koru.security;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.io.StringReader;
-import java.io.StringWriter;
-import java.io.UncheckedIOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
@@ -15,20 +12,20 @@ import java.security.spec.ECPoint;
 import java.security.spec.ECPublicKeySpec;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.X509EncodedKeySpec;
+import java.util.Base64;
 import java.util.Set;
-import org.bouncycastle.asn1.ASN1Encodable;
-import org.bouncycastle.asn1.sec.SECObjectIdentifiers;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.jcajce.provider.asymmetric.util.EC5Util;
-import org.bouncycastle.util.io.pem.PemObject;
-import org.bouncycastle.util.io.pem.PemReader;
-import org.bouncycastle.util.io.pem.PemWriter;
 
 /** PEM encoding. The parse methods throw {@link IllegalArgumentException} on malformed text. */
 public final class Pem {
-    /** The JDK parses keys on further curves, but cannot verify their signatures. */
-    private static final Set<ASN1Encodable> SUPPORTED_CURVES =
-            Set.of(SECObjectIdentifiers.secp256r1, SECObjectIdentifiers.secp384r1, SECObjectIdentifiers.secp521r1);
+    private static final Pattern OBJECT =
+            Pattern.compile("^-----BEGIN ([^-\\r\\n]+)-----([^-]*)-----END \\1-----", Pattern.MULTILINE);
+
+    /** Of P-256, P-384 and P-521. The JDK parses keys on further curves, but cannot verify their signatures. */
+    private static final Set<String> SUPPORTED_CURVE_IDS = Set.of("1.2.840.10045.3.1.7", "1.3.132.0.34", "1.3.132.0.35");
 
     private Pem() {}
 
@@ -67,9 +64,9 @@ public final class Pem {
     public static PublicKey parsePublicKey(String text) {
         try {
             PublicKey key = decodePublicKey(parseObject(text));
-            if (!SUPPORTED_CURVES.contains(SubjectPublicKeyInfo.getInstance(key.getEncoded())
+            if (!SUPPORTED_CURVE_IDS.contains(String.valueOf(SubjectPublicKeyInfo.getInstance(key.getEncoded())
                     .getAlgorithm()
-                    .getParameters())) {
+                    .getParameters()))) {
                 throw new IllegalArgumentException("expected a public key on the curve P-256, P-384 or P-521");
             }
             return key;
@@ -107,20 +104,23 @@ public final class Pem {
     }
 
     private static String formatObject(String type, byte[] content) {
-        StringWriter text = new StringWriter();
-        try (PemWriter writer = new PemWriter(text)) {
-            writer.writeObject(new PemObject(type, content));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return text.toString();
+        String lines = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(content);
+        return "-----BEGIN " + type + "-----\n" + lines + "\n-----END " + type + "-----\n";
     }
 
+    /**
+     * Returns the content of the first object. It avoids Bouncy Castle, whose first class makes the JVM verify that signed jar,
+     * which costs an agent 0.2 s and 6 MiB at its start.
+     */
     private static byte[] parseObject(String text) throws IOException {
-        PemObject object = new PemReader(new StringReader(text)).readPemObject();
-        if (object == null) {
-            throw new IOException("no PEM header");
+        Matcher object = OBJECT.matcher(text);
+        if (!object.find()) {
+            throw new IOException("no PEM object");
         }
-        return object.getContent();
+        try {
+            return Base64.getDecoder().decode(object.group(2).replaceAll("\\s", ""));
+        } catch (IllegalArgumentException e) {
+            throw new IOException("the PEM object is not Base64", e);
+        }
     }
 }
