@@ -9,6 +9,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -70,7 +71,7 @@ public final class MeasureDelta {
                                 UnsafeByteOperations.unsafeWrap(data),
                                 blockBytes,
                                 (shift, target) -> readBlock(base, blockOffset + shift, target));
-                store.writeChunk(digest, sizeBytes, offset, UnsafeByteOperations.unsafeWrap(block));
+                store.writeChunk(digest, sizeBytes, offset, ByteBuffer.wrap(block));
             }
         }
         if (!store.contains(digest)) {

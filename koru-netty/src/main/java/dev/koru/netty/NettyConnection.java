@@ -1,5 +1,7 @@
 package dev.koru.netty;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -172,11 +174,28 @@ final class NettyConnection<I, O extends MessageLite> extends SimpleChannelInbou
     }
 
     @Override
+    public void channelRead(ChannelHandlerContext context, Object frame) throws Exception {
+        if (frame instanceof ByteString bytes) {
+            // The message's fields of bytes then share the frame's array.
+            CodedInputStream input = bytes.newCodedInput();
+            input.enableAliasing(true);
+            deliverMessage(parser.parseFrom(input));
+        } else {
+            super.channelRead(context, frame);
+        }
+    }
+
+    @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws InvalidProtocolBufferException {
+        if (open) {
+            deliverMessage(parser.parseFrom(frame.nioBuffer()));
+        }
+    }
+
+    private void deliverMessage(I message) {
         if (!open || listener == null) {
             return;
         }
-        I message = parser.parseFrom(frame.nioBuffer());
         try {
             listener.onMessage(message);
         } catch (RuntimeException e) {

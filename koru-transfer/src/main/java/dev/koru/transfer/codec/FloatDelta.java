@@ -20,19 +20,18 @@ record FloatDelta(FloatGrid grid, int phase) implements BlockFormat {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** A larger symbol is no distance. */
-    private static final int MAX_DISTANCE = 125;
+    static final int MAX_DISTANCE = 125;
 
     /** The symbol of a float in a cell at zero that equals the base's, such as a pruned weight. It has no low bits. */
     private static final int UNCHANGED = 126;
 
     /** The symbol of a float whose distance is too large. The float itself follows among the low bits. */
-    private static final int ESCAPE = 127;
+    static final int ESCAPE = 127;
 
     /** Keeps every float, and every difference of two, within the normal range of a double. */
     private static final int DOUBLE_EXPONENT_OFFSET = 64;
 
     private static final int EXPONENT_RANGE = 512;
-    private static final int SLICE_FLOAT_COUNT = 2048;
     private static final int SAMPLE_FLOAT_COUNT = 4096;
 
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
@@ -90,46 +89,7 @@ record FloatDelta(FloatGrid grid, int phase) implements BlockFormat {
                 .position(Math.min(phase, block.length))
                 .order(ByteOrder.LITTLE_ENDIAN)
                 .asShortBuffer();
-        // Two short loops over plain arrays keep their values in registers, which makes them twice as fast as one.
-        short[] slice = new short[SLICE_FLOAT_COUNT];
-        int[] entries = new int[SLICE_FLOAT_COUNT];
-        int bitPosition = firstBit;
-        for (int start = 0; start < floats.limit(); start += SLICE_FLOAT_COUNT) {
-            int floatCount = Math.min(SLICE_FLOAT_COUNT, floats.limit() - start);
-            floats.get(start, slice, 0, floatCount);
-            findEntries(bias, symbols, start, slice, entries, floatCount);
-            bitPosition = addLowBits(bias, entries, lowBits, bitPosition, slice, floatCount);
-            floats.put(start, slice, 0, floatCount);
-        }
-        return bitPosition;
-    }
-
-    /** Fills {@code entries} as in {@link FloatGrid#getEntriesByCell}. */
-    private void findEntries(int bias, byte[] symbols, int start, short[] baseFloats, int[] entries, int floatCount) {
-        short[] cellsByBits = grid.getCellsByBits();
-        int[] entriesByCell = grid.getEntriesByCell();
-        for (int index = 0; index < floatCount; index++) {
-            int symbol = symbols[start + index];
-            int baseBits = baseFloats[index] - bias;
-            int entry = entriesByCell[(char) (cellsByBits[(char) baseBits] + symbol)];
-            if (symbol > MAX_DISTANCE) {
-                entry = symbol == ESCAPE ? (-bias << Byte.SIZE) | Short.SIZE : baseBits << Byte.SIZE;
-            }
-            entries[index] = entry;
-        }
-    }
-
-    private static int addLowBits(
-            int bias, int[] entries, byte[] lowBits, int firstBit, short[] floats, int floatCount) {
-        int bitPosition = firstBit;
-        for (int index = 0; index < floatCount; index++) {
-            int entry = entries[index];
-            int bits = (int) INTS.get(lowBits, bitPosition >>> 3) >>> (bitPosition & 7);
-            // A shift uses only the low bits of its distance.
-            floats[index] = (short) ((entry >> Byte.SIZE) + (bits & ~(-1 << entry)) + bias);
-            bitPosition += entry & 0xff;
-        }
-        return bitPosition;
+        return new ShortDeltaDecoder(grid, bias, symbols, lowBits, firstBit).decodeFloats(floats);
     }
 
     /** Like {@link #joinShorts}. */
