@@ -78,6 +78,25 @@ We expected the later start to help. It teaches the others the canaries' queue a
 The later start does shorten the first burst: 1,000 robots on 10 Mbit/s queue for 2.4 s without it, and for 1.0 s with it. Sending a site's robots to one gateway would make the deferral exact, but
 leave the site only that gateway's part of its rate.
 
+### A thousand robots on a slow link
+
+`SharedLink` now also counts 2 kB for each handshake. At its smallest window a download sent 2 KiB every 5 s, which is a third of 10 Mbit/s for 1,000 robots, only to learn what the main connection
+measures anyway. The table has the worst of ten seeds for 5 canaries and 1,000 others on 10 Mbit/s and 80 ms. Each row adds to the one above, unless it says "only".
+
+| Version | Canaries' time | Longest queue |
+|---|---|---|
+| Before | 1.61 | 2.1 s |
+| Only a random start within 10 s; within 20 s | 1.52; 1.53 | 0.9 s; 1.3 s |
+| Only up to six skipped requests while the main connection sees a queue | 1.31 | 2.1 s |
+| Both, within 10 s | 1.42 | 0.9 s |
+| Only in this row: the start also waits for an empty queue | 1.44 | 1.0 s |
+| A first window of one chunk | 1.29 | 0.8 s |
+| Skipping from a window of two chunks | 1.25 | 0.8 s |
+| **The first four pauses last 250 ms** (30 other seeds) | 1.37 | 0.93 s |
+
+Without the short pauses, a single background download took its own chunks for other traffic: it used 51% of 256 kbit/s and 67% of 1 Mbit/s. It now uses 85% and 92%, against 93% and 92% before.
+The limit is about 7 kbit/s for each robot: 300 robots on 2 Mbit/s give 1.39 and 1.05 s (before: 1.90 and 4.1 s, without handshakes), and then use 87% of the link in the next minute.
+
 ### Large models in the simulator
 
 Scaling a small file's bytes on the link would make the smallest chunk megabytes, and change the window that is under test. Live robots instead receive and hash every byte, and store only a

@@ -158,8 +158,10 @@ final class NettyNetwork implements TlsNetwork {
                         .addLast(
                                 channels.addChannel(channel, isServer ? port.getClientKind() : null),
                                 new WireProtocolCheck(port.getClientKind()),
-                                port == Port.ROBOT_MODELS && !isServer ? new ArrayFrameDecoder(maxFrameBytes) : new LengthFieldBasedFrameDecoder(
-                                        maxFrameBytes + Integer.BYTES, 0, Integer.BYTES, 0, Integer.BYTES));
+                                port == Port.ROBOT_MODELS && !isServer
+                                        ? new ArrayFrameDecoder(maxFrameBytes)
+                                        : new LengthFieldBasedFrameDecoder(
+                                                maxFrameBytes + Integer.BYTES, 0, Integer.BYTES, 0, Integer.BYTES));
                 if (port == Port.ROBOT && isServer && channel instanceof EpollSocketChannel socket) {
                     channel.pipeline().addLast(new DelayedAckKeeper(socket));
                 }

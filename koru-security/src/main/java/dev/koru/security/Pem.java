@@ -25,7 +25,8 @@ public final class Pem {
             Pattern.compile("^-----BEGIN ([^-\\r\\n]+)-----([^-]*)-----END \\1-----", Pattern.MULTILINE);
 
     /** Of P-256, P-384 and P-521. The JDK parses keys on further curves, but cannot verify their signatures. */
-    private static final Set<String> SUPPORTED_CURVE_IDS = Set.of("1.2.840.10045.3.1.7", "1.3.132.0.34", "1.3.132.0.35");
+    private static final Set<String> SUPPORTED_CURVE_IDS =
+            Set.of("1.2.840.10045.3.1.7", "1.3.132.0.34", "1.3.132.0.35");
 
     private Pem() {}
 

@@ -9,6 +9,7 @@ import dev.koru.protocol.wire.ModelChunkRequest;
 import dev.koru.transfer.codec.BlockCodec;
 import dev.koru.transfer.codec.BlockDecoder;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -42,13 +43,13 @@ final class ChunkEncoder {
      * Returns the {@code byteCount} bytes of the file that {@code chunk} stands for, which are valid until the next use of
      * {@code decoder}. The base is not verified beforehand.
      */
-    static ByteString decodeChunk(
+    static ByteBuffer decodeChunk(
             BlockDecoder decoder, ModelStore store, ModelChunk chunk, String baseDigest, int byteCount)
             throws IOException {
         if (chunk.getEncoding() == FileEncoding.FILE_ENCODING_IDENTITY) {
-            return chunk.getData();
+            return chunk.getData().asReadOnlyByteBuffer();
         }
-        return UnsafeByteOperations.unsafeWrap(decoder.decodeBlock(chunk.getData(), byteCount, (shift, block) -> {
+        return ByteBuffer.wrap(decoder.decodeBlock(chunk.getData(), byteCount, (shift, block) -> {
             if (baseDigest.isEmpty()) {
                 throw new IOException("the chunk needs a base, but the request named none");
             }

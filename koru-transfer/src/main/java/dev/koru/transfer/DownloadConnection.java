@@ -1,6 +1,5 @@
 package dev.koru.transfer;
 
-import com.google.protobuf.ByteString;
 import dev.koru.protocol.wire.FileEncoding;
 import dev.koru.protocol.wire.ModelChunk;
 import dev.koru.protocol.wire.ModelChunkRequest;
@@ -12,6 +11,7 @@ import dev.koru.runtime.NodeAddress;
 import dev.koru.runtime.PeerKind;
 import dev.koru.transfer.codec.BlockDecoder;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -94,6 +94,9 @@ final class DownloadConnection implements ConnectionListener<ModelChunk> {
 
     /** Requests {@code file} from {@code start}, and reports to it until the result is closed. */
     Transfer addTransfer(FileDownload file, Start start) {
+        if (!connection.isOpen() && transfers.isEmpty() && file.isBackground()) {
+            window.startInBackground();
+        }
         Transfer transfer = new Transfer(file, start);
         transfers.put(file, transfer);
         scheduler.addFile(file);
@@ -162,7 +165,8 @@ final class DownloadConnection implements ConnectionListener<ModelChunk> {
             if (next.isEmpty() || window.isFull()) {
                 return;
             }
-            if (getTimeMillis() < window.getSendTimeMillis()) {
+            FileDownload file = next.get().file;
+            if (!window.tryStartRequest(getTimeMillis(), file.getLinkQueueMillis(), file.isBackground())) {
                 sendTimer.setDeadline(window.getSendTimeMillis());
                 return;
             }
@@ -330,7 +334,7 @@ final class DownloadConnection implements ConnectionListener<ModelChunk> {
             if (!allocated) {
                 return WriteResult.NO_SPACE_YET;
             }
-            ByteString data;
+            ByteBuffer data;
             try {
                 data = ChunkEncoder.decodeChunk(
                         decoder, context.store(), chunk, start.baseDigest(), countFileBytes(request, chunk));

@@ -8,6 +8,9 @@ import java.util.SplittableRandom;
  * below one chunk becomes a pause between requests, so that the queue is short also with thousands of downloads.
  */
 final class DownloadWindow {
+    /** A site's background downloads begin at random times within this period, because their handshakes alone can fill its link. */
+    static final int BACKGROUND_START_PERIOD_MILLIS = 10_000;
+
     private static final int MIN_CHUNK_BYTES = 2048;
     private static final int MIN_LIMIT_BYTES = 16;
     private static final int MAX_LIMIT_BYTES = 32 * ModelStore.CHUNK_BYTES;
@@ -19,6 +22,15 @@ final class DownloadWindow {
     private static final int CHUNKS_PER_WINDOW = 8;
     private static final long MIN_LONG_PAUSE_MILLIS = 3000;
     private static final long MAX_PAUSE_MILLIS = 7000;
+
+    /** The first pauses are short and last until the link's next sample, because the queue may have been this download's. */
+    private static final int SHORT_PAUSE_COUNT = 4;
+
+    private static final long SHORT_PAUSE_MILLIS = 250;
+
+    /** Their pauses stay below the 60 s after which a server closes a silent connection, and a download counts as stalled. */
+    private static final int MAX_SKIPPED_REQUEST_COUNT = 10;
+
     private static final long TARGET_QUEUE_MILLIS = 100;
 
     /** Lower than the other target, so that a background download yields to any other one on the link. */
@@ -48,8 +60,37 @@ final class DownloadWindow {
     private long latencyMillis;
     private long sendTimeMillis = Long.MIN_VALUE;
 
+    private boolean minimal;
+    private int skippedRequestCount;
+
+    /** Call it before the first request. A background download begins with one chunk, because its whole site begins with it. */
+    void startInBackground() {
+        limitBytes = MIN_CHUNK_BYTES;
+    }
+
     boolean isFull() {
         return requestedBytes >= limitBytes;
+    }
+
+    /**
+     * Returns whether a request may be sent now, or else at {@link #getSendTimeMillis}. A background download at its smallest
+     * window needs no chunk to learn that the link is still busy: 1,000 robots would fill 3 Mbit/s with those.
+     */
+    boolean tryStartRequest(long nowMillis, long linkQueueMillis, boolean background) {
+        if (nowMillis < sendTimeMillis) {
+            return false;
+        }
+        if (background
+                && minimal
+                && linkQueueMillis > BACKGROUND_TARGET_QUEUE_MILLIS
+                && skippedRequestCount < MAX_SKIPPED_REQUEST_COUNT) {
+            skippedRequestCount++;
+            sendTimeMillis = nowMillis
+                    + (skippedRequestCount <= SHORT_PAUSE_COUNT ? SHORT_PAUSE_MILLIS : drawLongPauseMillis(nowMillis));
+            return false;
+        }
+        skippedRequestCount = 0;
+        return true;
     }
 
     /** Returns the earliest time of the next request. */
@@ -69,12 +110,16 @@ final class DownloadWindow {
 
     void removeRequest(int sizeBytes, long nowMillis) {
         requestedBytes -= sizeBytes;
+        minimal = limitBytes <= 2 * MIN_CHUNK_BYTES;
         if (limitBytes < sizeBytes) {
-            // With equal pauses, a download would meet the same burst of other requests each time.
-            long maxPauseMillis = new SplittableRandom(nowMillis).nextLong(MIN_LONG_PAUSE_MILLIS, MAX_PAUSE_MILLIS);
-            sendTimeMillis = nowMillis
-                    + Math.min(maxPauseMillis, (long) (latencyMillis * (sizeBytes - limitBytes) / limitBytes));
+            long pauseMillis = (long) (latencyMillis * (sizeBytes - limitBytes) / limitBytes);
+            sendTimeMillis = nowMillis + Math.min(drawLongPauseMillis(nowMillis), pauseMillis);
         }
+    }
+
+    /** With equal pauses, a download would meet the same burst of other requests each time. */
+    private static long drawLongPauseMillis(long nowMillis) {
+        return new SplittableRandom(nowMillis).nextLong(MIN_LONG_PAUSE_MILLIS, MAX_PAUSE_MILLIS);
     }
 
     /** Records a chunk that waits behind many others for the disk or the decoder. The link is not the bottleneck then. */

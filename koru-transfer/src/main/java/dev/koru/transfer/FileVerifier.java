@@ -41,12 +41,12 @@ final class FileVerifier {
         }
 
         /** {@code data} has just been written at {@code dataOffset}, which was the end of {@code file}. */
-        void hashAppendedBytes(DiskFile file, long dataOffset, ByteString data) throws IOException {
+        void hashAppendedBytes(DiskFile file, long dataOffset, ByteBuffer data) throws IOException {
             if (computesChecksums) {
                 hashUntil(file, file.getSize() / ModelStore.CHUNK_BYTES * ModelStore.CHUNK_BYTES);
             } else if (offset == dataOffset) {
-                hasher.update(data.asReadOnlyByteBuffer());
-                offset += data.size();
+                hasher.update(data.duplicate());
+                offset += data.remaining();
             } else {
                 hashUntil(file, file.getSize());
             }
@@ -56,11 +56,11 @@ final class FileVerifier {
             if (endOffset < offset) {
                 throw new EOFException("the file was truncated below offset " + offset);
             }
+            byte[] blocks = new byte[0];
             while (offset < endOffset) {
-                byte[] blocks = readBytes(file, offset, ModelStore.CHUNK_BYTES);
-                if (blocks.length == 0) {
-                    throw new EOFException("the file ends before offset " + endOffset);
-                }
+                int byteCount = ModelStore.getChunkSize(endOffset, offset, ModelStore.CHUNK_BYTES);
+                blocks = blocks.length == byteCount ? blocks : new byte[byteCount];
+                file.read(offset, ByteBuffer.wrap(blocks));
                 hasher.update(blocks);
                 if (computesChecksums) {
                     blockChecksums.addBytes(offset, blocks);

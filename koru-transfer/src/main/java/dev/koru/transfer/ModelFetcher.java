@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,9 +21,17 @@ import org.slf4j.LoggerFactory;
 public final class ModelFetcher {
     private static final Logger LOG = LoggerFactory.getLogger(ModelFetcher.class);
     private static final int MAX_CONCURRENT_FILES = 64;
+
+    /** A background download of a smaller model begins at once. */
+    private static final long MAX_IMMEDIATE_BYTES = 64 * 1024;
+
     private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
-    private record Plan(FileList files, long totalBytes, long missingBytes, long availableBytes) {}
+    /** {@code storedBytes} has, by the index of each file, the bytes that the disk already had. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    private record Plan(FileList files, long[] storedBytes, long totalBytes, long missingBytes, long availableBytes) {
+        static final Plan EMPTY = new Plan(new FileList(), new long[0], 0, 0, 0);
+    }
 
     private final ModelDownloader.Context context;
     private final ModelDownloader downloader;
@@ -63,22 +72,27 @@ public final class ModelFetcher {
         private final ModelDownloader.Listener listener;
         private final List<FileListener> activeFiles = new ArrayList<>();
         private Cancellable retry = () -> {};
-        private Plan plan = new Plan(new FileList(), 0, 0, 0);
+        private Plan plan = Plan.EMPTY;
         private int startedCount;
         private long receivedBytes;
         private boolean hasFailed;
+        private long backgroundStartMillis = Long.MIN_VALUE;
 
         Fetch(ModelManifest model, String group, BlockingCall<FileList> planner, ModelDownloader.Listener listener) {
             this.model = model;
             this.group = group;
             this.planner = planner;
             this.listener = listener;
+            if (listener.isBackground() && model.getSizeBytes() > MAX_IMMEDIATE_BYTES) {
+                backgroundStartMillis = context.eventLoop().getTimeMillis()
+                        + context.random().nextInt(DownloadWindow.BACKGROUND_START_PERIOD_MILLIS);
+            }
         }
 
         void start() {
-            plan = new Plan(new FileList(), 0, 0, 0);
+            plan = Plan.EMPTY;
             if (Releases.hasListingFile(model)) {
-                new FileListener(new FileRequest(model.getDigest(), model.getListingSizeBytes(), group, ""), true)
+                new FileListener(new FileRequest(model.getDigest(), model.getListingSizeBytes(), group, ""), true, 0)
                         .start();
             } else {
                 planFiles();
@@ -102,11 +116,20 @@ public final class ModelFetcher {
             FileList files = planner.call();
             long totalBytes = 0;
             long missingBytes = 0;
+            long[] storedBytes = new long[files.getFileCount()];
             for (int index = 0; index < files.getFileCount(); index++) {
                 totalBytes += files.getSizeBytes(index);
-                missingBytes += context.store().countMissingBytes(files.getDigest(index), files.getSizeBytes(index));
+                long missingFileBytes =
+                        context.store().countMissingBytes(files.getDigest(index), files.getSizeBytes(index));
+                missingBytes += missingFileBytes;
+                storedBytes[index] = Math.max(0, files.getSizeBytes(index) - missingFileBytes);
             }
-            return new Plan(files, totalBytes, missingBytes, context.store().getAvailableBytes());
+            return new Plan(
+                    files,
+                    storedBytes,
+                    totalBytes,
+                    missingBytes,
+                    context.store().getAvailableBytes());
         }
 
         private void acceptPlan(Plan newPlan) {
@@ -125,8 +148,13 @@ public final class ModelFetcher {
             } else {
                 plan = newPlan;
                 startedCount = 0;
-                receivedBytes = 0;
-                startFiles();
+                receivedBytes = LongStream.of(plan.storedBytes()).sum();
+                if (receivedBytes > 0) {
+                    listener.onProgress(receivedBytes, plan.totalBytes());
+                }
+                if (fetches.contains(this)) {
+                    startFiles();
+                }
             }
         }
 
@@ -146,7 +174,8 @@ public final class ModelFetcher {
                                         files.getSizeBytes(startedCount),
                                         group,
                                         files.getBaseDigest(startedCount)),
-                                false)
+                                false,
+                                plan.storedBytes()[startedCount])
                         .start();
             }
             if (activeFiles.isEmpty()) {
@@ -184,7 +213,8 @@ public final class ModelFetcher {
             private long fileBytes;
             private boolean failing;
 
-            FileListener(FileRequest request, boolean isListing) {
+            FileListener(FileRequest request, boolean isListing, long storedBytes) {
+                fileBytes = storedBytes;
                 this.request = request;
                 this.isListing = isListing;
             }
@@ -248,7 +278,8 @@ public final class ModelFetcher {
 
             @Override
             public boolean isPaused() {
-                return listener.isPaused();
+                return listener.isPaused()
+                        || (listener.isBackground() && context.eventLoop().getTimeMillis() < backgroundStartMillis);
             }
 
             @Override

@@ -283,6 +283,11 @@ public final class ModelStore {
      * @throws DigestMismatchException if the complete content does not have {@code digest}; the download is deleted
      */
     public boolean writeChunk(String digest, long sizeBytes, long offset, ByteString data) throws IOException {
+        return writeChunk(digest, sizeBytes, offset, data.asReadOnlyByteBuffer());
+    }
+
+    /** Like the other overload. A buffer with an accessible array is hashed without a copy. {@code data} is not changed. */
+    public boolean writeChunk(String digest, long sizeBytes, long offset, ByteBuffer data) throws IOException {
         String name = checkDigest(digest) + DOWNLOAD_SUFFIX;
         synchronized (getLock(digest)) {
             // The check of an absent file costs an exception.
@@ -294,14 +299,14 @@ public final class ModelStore {
                 return false;
             }
             checkFreeSpace(sizeBytes - downloadBytes);
-            ByteString newData = data.substring((int) Math.min(data.size(), downloadBytes - offset));
+            ByteBuffer newData = data.slice().position((int) Math.min(data.remaining(), downloadBytes - offset));
             updateOrDelete(name, file -> {
-                appendContent(file, newData.asReadOnlyByteBuffer());
+                appendContent(file, newData.duplicate());
                 scansByName
                         .computeIfAbsent(name, key -> verifier.createScan())
                         .hashAppendedBytes(file, downloadBytes, newData);
             });
-            if (offset + data.size() >= sizeBytes) {
+            if (offset + data.remaining() >= sizeBytes) {
                 commitFile(name, digest);
             }
             return true;

@@ -3,6 +3,7 @@ package dev.koru.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +37,20 @@ class DownloadWindowTest {
         assertThat(window.getSendTimeMillis()).isGreaterThan(1000);
     }
 
+    @Test
+    void backgroundDownloadSendsARequestWithinAMinuteOnALinkThatStaysBusy() {
+        for (int index = 0; index < 100; index++) {
+            recordChunk(index == 0 ? 0 : 500);
+        }
+
+        long nowMillis = 0;
+        while (!window.tryStartRequest(nowMillis, 500, true)) {
+            nowMillis = window.getSendTimeMillis();
+        }
+
+        assertThat(nowMillis).isBetween(20_000L, 50_000L);
+    }
+
     /** The canaries' own bytes need 40 s. */
     @ParameterizedTest
     @CsvSource({
@@ -43,7 +58,9 @@ class DownloadWindowTest {
         "50, 80, 5, 130, 20000",
         "10, 200, 12, 120, 0",
         "500, 30, 20, 500, 0",
-        "2, 100, 2, 20, 0"
+        "2, 100, 2, 20, 0",
+        "10, 80, 5, 1000, 0",
+        "10, 80, 5, 1000, 40000"
     })
     void canariesComeFirstAndTheOthersThenFillTheLink(
             int megabitsPerSecond, int roundTripMillis, int canaryCount, int otherCount, int canaryDelayMillis) {

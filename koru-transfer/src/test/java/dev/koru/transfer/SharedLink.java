@@ -10,6 +10,7 @@ import java.util.Random;
 final class SharedLink {
     private static final int GATEWAY_COUNT = 3;
     private static final int MAX_REQUEST_COUNT = 64;
+    private static final int HANDSHAKE_BYTES = 2000;
 
     private record Event(double timeMillis, Runnable task) {}
 
@@ -30,11 +31,12 @@ final class SharedLink {
         random = new Random(seed);
     }
 
-    /** They start within a second. */
+    /** They learn of the model within a second. */
     void addDownloads(int count, long sizeBytes, boolean background) {
         for (int index = 0; index < count; index++) {
             Download download = new Download(sizeBytes, background);
-            schedule(random.nextInt(1000), download::sendRequests);
+            int delayMillis = background ? random.nextInt(DownloadWindow.BACKGROUND_START_PERIOD_MILLIS) : 0;
+            schedule(random.nextInt(1000) + delayMillis, download::connect);
             schedule(random.nextInt(1000), download::measureLink);
             if (!background) {
                 canaries.add(download);
@@ -76,6 +78,11 @@ final class SharedLink {
         events.add(new Event(nowMillis + delayMillis, task));
     }
 
+    private void enqueueBytes(int sizeBytes) {
+        maxQueueMillis = Math.max(maxQueueMillis, getQueueMillis());
+        busyUntilMillis = nowMillis + getQueueMillis() + sizeBytes / bytesPerMilli;
+    }
+
     private double getQueueMillis() {
         return Math.max(0, busyUntilMillis - nowMillis);
     }
@@ -97,6 +104,14 @@ final class SharedLink {
             missingBytes = sizeBytes;
         }
 
+        void connect() {
+            if (background) {
+                window.startInBackground();
+            }
+            enqueueBytes(HANDSHAKE_BYTES);
+            schedule(getQueueMillis() + 2 * roundTripMillis, this::sendRequests);
+        }
+
         void measureLink() {
             linkQueueMillis = linkFilter.filterSample((long) getQueueMillis());
             schedule(1000, this::measureLink);
@@ -107,7 +122,7 @@ final class SharedLink {
                     && !window.isFull()
                     && requestCount < MAX_REQUEST_COUNT
                     && nowMillis >= retryMillis) {
-                if (nowMillis < window.getSendTimeMillis()) {
+                if (!window.tryStartRequest((long) nowMillis, linkQueueMillis, background)) {
                     pauseUntil((double) window.getSendTimeMillis());
                     return;
                 }
@@ -135,8 +150,7 @@ final class SharedLink {
             if (!background) {
                 deferUntilMillis[gatewayIndex] = nowMillis + 1500;
             }
-            maxQueueMillis = Math.max(maxQueueMillis, getQueueMillis());
-            busyUntilMillis = nowMillis + getQueueMillis() + sizeBytes / bytesPerMilli;
+            enqueueBytes(sizeBytes);
             schedule(getQueueMillis() + roundTripMillis / 2.0, () -> {
                 missingBytes -= sizeBytes;
                 sentBytes += sizeBytes;

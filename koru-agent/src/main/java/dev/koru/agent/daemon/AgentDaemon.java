@@ -58,7 +58,8 @@ public final class AgentDaemon implements Closeable {
     /** Starts the agent of {@code directory}. */
     public AgentDaemon(AgentDirectory directory) throws IOException {
         StartupFiles startupFiles = new StartupFiles(directory);
-        DaemonConfig config = LibraryPreloader.callWhilePreloading(directory.getDataDirectory(), startupFiles::readConfig);
+        DaemonConfig config =
+                LibraryPreloader.callWhilePreloading(directory.getDataDirectory(), startupFiles::readConfig);
         directoryLock = new DirectoryLock(LocalDisk.open(directory.root()));
         Credentials credentials = startupFiles.loadCredentials();
         createDirectories(directory);

@@ -24,6 +24,7 @@ final class DownloadMeter {
     void recordProgress(long receivedBytes, long sizeBytes, long nowMillis) {
         percent = (int) Math.min(99, 100.0 * receivedBytes / Math.max(1, sizeBytes));
         if (sampleBytes < 0 || receivedBytes < sampleBytes) {
+            status = status.toBuilder().setPercent(percent).build();
             sampleMillis = nowMillis;
             sampleBytes = receivedBytes;
         } else if (nowMillis - sampleMillis >= MIN_UPDATE_MILLIS && percent != status.getPercent()) {

@@ -76,7 +76,8 @@ final class RequirementGuard implements RequirementArbiter.Member {
         if (revertsCompleted) {
             possibleModels.keySet().retainAll(digests);
         }
-        // A preloaded model cannot run yet, so no other component waits for it. It is saved before its grant is requested.
+        // A preloaded model cannot run yet, so no other component waits for it. It is saved before its grant is
+        // requested.
         Map<String, ModelManifest> savedModels = new LinkedHashMap<>(possibleModels);
         Optional.ofNullable(assignment.preloadDigest())
                 .ifPresent(digest -> savedModels.put(digest, describeModel(digest)));

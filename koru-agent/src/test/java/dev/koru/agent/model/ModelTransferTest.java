@@ -642,6 +642,47 @@ class ModelTransferTest {
     }
 
     @Test
+    void resumedFetchReportsItsStoredBytesBeforeAnyRequest() throws IOException {
+        ModelManifest release = createRelease(3);
+        startOrigin("origin");
+        maxServedBytes = 5 * content.length / 2;
+        DownloadingModelSource source = new DownloadingModelSource(createContext(robot, "origin"));
+        Cancellable firstFetch = source.fetchModel(release, List.of(), () -> {});
+        simulation.runFor(TIMEOUT);
+        firstFetch.cancel();
+        long storedBytes = servedBytes;
+        maxServedBytes = Integer.MAX_VALUE;
+        ProgressRecorder recorder = new ProgressRecorder(false);
+
+        source.fetchModel(release, List.of(), recorder);
+        simulation.awaitResult(recorder.stored, TIMEOUT);
+
+        assertThat(recorder.byteCounts).isSorted().startsWith(storedBytes).endsWith(3L * content.length);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 20, 20", "true, 1, 8"})
+    void onlyBackgroundFetchesSpreadTheirStarts(boolean background, int minStartedCount, int maxStartedCount)
+            throws IOException {
+        ModelManifest release =
+                createRelease(1).toBuilder().setSizeBytes(content.length).build();
+        startOrigin("origin");
+        List<ProgressRecorder> recorders = new ArrayList<>();
+        for (int index = 0; index < 20; index++) {
+            recorders.add(new ProgressRecorder(background));
+            new DownloadingModelSource(createContext(simulation.addMachine("robot-" + index), "origin"))
+                    .fetchModel(release, List.of(), recorders.get(index));
+        }
+
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(recorders)
+                .filteredOn(recorder -> !recorder.byteCounts.isEmpty())
+                .hasSizeBetween(minStartedCount, maxStartedCount);
+        recorders.forEach(recorder -> simulation.awaitResult(recorder.stored, TIMEOUT));
+    }
+
+    @Test
     void releaseThatDoesNotFitDownloadsNothing() throws IOException {
         ModelManifest release = createRelease(3);
         startOrigin("origin");
@@ -820,6 +861,31 @@ class ModelTransferTest {
             otherCheck.get();
 
             assertThat(store.verifyModel(smallDigest)).isTrue();
+        }
+    }
+
+    private static final class ProgressRecorder implements ModelDownloader.Listener {
+        final CompletableFuture<Boolean> stored = new CompletableFuture<>();
+        final List<Long> byteCounts = new ArrayList<>();
+        private final boolean background;
+
+        ProgressRecorder(boolean background) {
+            this.background = background;
+        }
+
+        @Override
+        public void onStored() {
+            stored.complete(true);
+        }
+
+        @Override
+        public void onProgress(long receivedBytes, long sizeBytes) {
+            byteCounts.add(receivedBytes);
+        }
+
+        @Override
+        public boolean isBackground() {
+            return background;
         }
     }
 }
