@@ -110,7 +110,6 @@ public final class IngestNode {
                 openLogDirectory(dataDisk));
         StorageServices storage = new StorageServices(
                 environment,
-                context.nodeName(),
                 dataDisk.openDirectory(DIRECTORY_NAME).openDirectory("segments"),
                 options.reservedDiskBytes(),
                 options.archive());

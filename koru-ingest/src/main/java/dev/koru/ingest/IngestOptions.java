@@ -1,9 +1,9 @@
 package dev.koru.ingest;
 
 import dev.koru.consensus.LogOptions;
-import dev.koru.ingest.segment.BlockingWorker;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.runtime.Disk;
+import dev.koru.runtime.ObjectStore;
 import java.util.Optional;
 
 /**
@@ -11,10 +11,10 @@ import java.util.Optional;
  *
  * @param segmentBytes the uncompressed size at which a leader seals the open segment
  * @param reservedDiskBytes a replica writes no segments below this much free space, which is left to the logs
- * @param archive opens the directory that receives a copy of each sealed segment; it runs on a worker, and may fail
+ * @param archive receives a copy of each sealed segment, from a worker of its own
  */
 public record IngestOptions(
-        int segmentBytes, long reservedDiskBytes, LogOptions logOptions, Optional<BlockingWorker.Task<Disk>> archive) {
+        int segmentBytes, long reservedDiskBytes, LogOptions logOptions, Optional<ObjectStore> archive) {
     public static final IngestOptions DEFAULT =
             new IngestOptions(15 << 20, Disk.REPORT_RESERVE_BYTES, LogOptions.HIGH_THROUGHPUT, Optional.empty());
 
@@ -23,7 +23,7 @@ public record IngestOptions(
         HealthReport.checkRange("reservedDiskBytes", reservedDiskBytes, Long.MAX_VALUE);
     }
 
-    public IngestOptions withArchive(BlockingWorker.Task<Disk> archiveDisk) {
-        return new IngestOptions(segmentBytes, reservedDiskBytes, logOptions, Optional.of(archiveDisk));
+    public IngestOptions withArchive(ObjectStore store) {
+        return new IngestOptions(segmentBytes, reservedDiskBytes, logOptions, Optional.of(store));
     }
 }

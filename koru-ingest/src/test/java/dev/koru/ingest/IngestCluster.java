@@ -198,6 +198,7 @@ final class IngestCluster {
         do {
             StoredReportPage page = readPage(query.setLimit(300));
             all.addAllReports(page.getReportsList())
+                    .addAllSums(page.getSumsList())
                     .setLostSegmentCount(all.getLostSegmentCount() + page.getLostSegmentCount());
             query.setPageToken(page.getNextPageToken());
         } while (!query.getPageToken().isEmpty());

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.koru.count.proto.CountUpdate;
+import dev.koru.ingest.segment.DiskObjectStore;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.ReplicaStatus;
@@ -82,9 +83,13 @@ class ReplicaRecoveryTest {
     @Test
     void startsAndReportsAnArchiveDirectoryThatCannotBeOpened() throws IOException {
         cluster.getMachine("a").kill();
-        cluster.startNode("a", IngestCluster.OPTIONS.withArchive(() -> {
-            throw new IOException("stale file handle");
-        }));
+        cluster.startNode(
+                "a",
+                IngestCluster.OPTIONS.withArchive(new DiskObjectStore(
+                        () -> {
+                            throw new IOException("stale file handle");
+                        },
+                        "a")));
 
         cluster.waitForStatus(status -> status.getFullyReplicated()
                 && status.getReplicas(0).getArchiveProblem().contains("stale file handle"));
@@ -176,7 +181,7 @@ class ReplicaRecoveryTest {
         SimulatedDisk archive = new SimulatedDisk(cluster.simulation.getRandom());
         archive.setFreeBytes(0);
         cluster.getMachine("a").kill();
-        cluster.startNode("a", IngestCluster.OPTIONS.withArchive(() -> archive.getRoot()));
+        cluster.startNode("a", IngestCluster.OPTIONS.withArchive(new DiskObjectStore(archive::getRoot, "a")));
         cluster.assignNodes(List.of("b", "c", "d"));
         cluster.waitForFullReplication();
         cluster.simulation.runFor(Duration.ofSeconds(60));
@@ -192,7 +197,7 @@ class ReplicaRecoveryTest {
     void departedNodeChecksTheArchiveAgainBeforeItDeletesItsFiles() throws IOException {
         SimulatedDisk archive = new SimulatedDisk(cluster.simulation.getRandom());
         cluster.getMachine("a").kill();
-        cluster.startNode("a", IngestCluster.OPTIONS.withArchive(() -> archive.getRoot()));
+        cluster.startNode("a", IngestCluster.OPTIONS.withArchive(new DiskObjectStore(archive::getRoot, "a")));
         cluster.simulation.runFor(Duration.ofSeconds(60));
         long archivedBytes = archive.getUsedBytes();
         archive.wipe();

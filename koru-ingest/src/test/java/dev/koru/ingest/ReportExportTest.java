@@ -368,7 +368,7 @@ class ReportExportTest {
     }
 
     @Test
-    void sumsOfASegmentWithManyReadingsTakeSeveralPages() throws IOException {
+    void sumsASegmentWithManyReadings() throws IOException {
         IngestCluster cluster = new IngestCluster(7);
         List<MetricReading> readings = IntStream.range(0, 64)
                 .mapToObj(index -> MetricReading.ofCount("counter_" + index, 0))
@@ -384,18 +384,45 @@ class ReportExportTest {
                     .setReports(ReportCodec.encode(Collections.nCopies(1000, report), names));
         }
         cluster.storeReports(frames);
-        ReportQuery.Builder query = ReportQuery.newBuilder().setSummed(true).setLimit(1);
 
-        StoredReportPage first = cluster.readPage(query);
-        StoredReportPage second = cluster.readPage(query.setPageToken(first.getNextPageToken()));
+        StoredReportPage.Sum total = cluster.exportReports(
+                        ReportQuery.newBuilder().setSummed(true).addSiteNames("site-0"))
+                .getSums(0);
 
-        assertThat(first.getNextPageToken()).isNotEmpty();
-        assertThat(second.getNextPageToken()).isEmpty();
-        assertThat(Stream.of(first, second)
-                        .flatMap(page -> page.getSumsList().stream())
-                        .mapToLong(sum -> sum.getCounts().getReportCount())
-                        .sum())
-                .isEqualTo(100_000);
+        assertThat(countReportsByRevision(cluster)).isEqualTo(Map.of("r0", 50_000L, "r1", 50_000L));
+        assertThat(total.getMetricsList())
+                .hasSize(64)
+                .allMatch(
+                        metric -> metric.getReadingCount() == total.getCounts().getReportCount());
+    }
+
+    @Test
+    void aRebuiltReplicaStoresSumsThatFollowLaterMoves() throws IOException {
+        IngestCluster cluster = new IngestCluster(4);
+        cluster.fillSegments(1);
+        cluster.fillSegments(201);
+        cluster.waitForFullReplication();
+        cluster.getMachine("a").kill();
+        cluster.getDisk("a").wipe();
+        cluster.startNode("a");
+        cluster.simulation.runFor(Duration.ofSeconds(60));
+        moveRobot(cluster, 0, Duration.ZERO);
+        cluster.simulation.runFor(Duration.ofSeconds(60));
+        cluster.fillSegments(401);
+        cluster.waitForStatus(
+                status -> status.getFullyReplicated() && status.getLeaderName().equals("a"));
+        Map<String, Double> expected = ExpectedSums.sumReports(
+                cluster.exportReports(ReportQuery.newBuilder().setIncludeCohorts(true))
+                        .getReportsList(),
+                List.of());
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+
+        // Only stored sums still have this segment's reports.
+        cluster.getAssignedNodes()
+                .forEach(name -> cluster.getDisk(name).corruptFile(path -> path.endsWith("0000000003.segment")));
+        StoredReportPage sums = cluster.exportReports(ReportQuery.newBuilder().setSummed(true));
+
+        assertThat(ExpectedSums.flattenSums(sums.getSumsList())).isEqualTo(expected);
     }
 
     @Test

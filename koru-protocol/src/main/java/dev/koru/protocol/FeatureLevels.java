@@ -35,6 +35,11 @@ public final class FeatureLevels {
         return featureLevel >= SEVENTH;
     }
 
+    /** Returns whether a partition at {@code featureLevel} writes segments with an index, which level 6 cannot read. */
+    public static boolean supportsIndexedSegments(int featureLevel) {
+        return featureLevel >= SEVENTH;
+    }
+
     /** Returns whether an upload can be withdrawn, and a release can have a listing file. */
     public static boolean supportsResumableUploads(ClusterSettings settings) {
         return getCommittedLevel(settings) >= SEVENTH;

@@ -8,6 +8,7 @@ import dev.koru.cluster.NodeTrust;
 import dev.koru.gate.offline.GateWarmUp;
 import dev.koru.http.ApiServer;
 import dev.koru.ingest.IngestOptions;
+import dev.koru.ingest.segment.DiskObjectStore;
 import dev.koru.netty.SystemEnvironment;
 import dev.koru.runtime.LocalDisk;
 import dev.koru.runtime.Port;
@@ -16,6 +17,8 @@ import dev.koru.security.NodeKeyring;
 import dev.koru.security.SecretFiles;
 import dev.koru.server.config.NodeConfig;
 import dev.koru.server.config.NodeDirectoryLayout;
+import dev.koru.server.storage.S3Address;
+import dev.koru.server.storage.S3Store;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
@@ -85,7 +88,12 @@ public final class Server {
                     archive == null
                             ? IngestOptions.DEFAULT
                             : IngestOptions.DEFAULT.withArchive(
-                                    new ArchiveDirectory(layout.root().resolve(archive), environment.getDisk())));
+                                    S3Address.isS3Url(archive)
+                                            ? new S3Store(S3Address.parse(archive))
+                                            : new DiskObjectStore(
+                                                    new ArchiveDirectory(
+                                                            layout.root().resolve(archive), environment.getDisk()),
+                                                    config.node().name())));
         }
         if (roles.contains(NodeRole.GATEWAY)) {
             node.startGateway(Math.min(MAX_GATEWAY_THREADS, Runtime.getRuntime().availableProcessors()));

@@ -2,7 +2,10 @@ package dev.koru.cli.common;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
+import dev.koru.ingest.segment.DiskObjectStore;
 import dev.koru.runtime.ContentWriter;
+import dev.koru.runtime.LocalDisk;
+import dev.koru.runtime.ObjectStore;
 import dev.koru.server.storage.S3AccessException;
 import dev.koru.server.storage.S3Address;
 import dev.koru.server.storage.S3Store;
@@ -17,6 +20,12 @@ public final class FileLocations {
     @FunctionalInterface
     public interface FileFunction<T> {
         T apply(Path file) throws IOException;
+    }
+
+    /** Reads objects. */
+    @FunctionalInterface
+    public interface StoreReader {
+        void readStore(ObjectStore store) throws IOException;
     }
 
     private FileLocations() {}
@@ -56,6 +65,20 @@ public final class FileLocations {
             throw new ApiException(e.code(), String.valueOf(e.getMessage()).replace(copy.toString(), location));
         } finally {
             Files.deleteIfExists(copy);
+        }
+    }
+
+    /** Passes the existing directory, or the prefix, to {@code reader}. */
+    public static void readStore(String location, StoreReader reader) throws IOException {
+        if (!S3Address.isS3Url(location)) {
+            Validation.require(Files.isDirectory(Path.of(location)), location + " is not a directory");
+            reader.readStore(new DiskObjectStore(() -> LocalDisk.open(Path.of(location)), "cli"));
+            return;
+        }
+        try {
+            reader.readStore(new S3Store(S3Address.parse(location)));
+        } catch (S3AccessException e) {
+            throw ApiException.invalid(String.valueOf(e.getMessage()));
         }
     }
 

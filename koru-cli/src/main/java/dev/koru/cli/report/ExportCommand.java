@@ -9,11 +9,8 @@ import dev.koru.cli.common.OutputOptions;
 import dev.koru.controller.api.ReportPager;
 import dev.koru.ingest.segment.ArchiveReader;
 import dev.koru.protocol.wire.ReportQuery;
-import dev.koru.runtime.LocalDisk;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -38,9 +35,9 @@ final class ExportCommand implements Callable<Integer> {
     @Option(
             names = "--archive",
             paramLabel = "DIRECTORY",
-            description = "Read this segment archive instead of a cluster.")
+            description = "Read this segment archive, or s3://BUCKET/PREFIX, instead of a cluster.")
     @Nullable
-    Path archiveDirectory;
+    String archiveDirectory;
 
     @Option(names = "--hourly", description = "Write sums by cohort, model and hour instead of single reports.")
     boolean hourly;
@@ -91,13 +88,14 @@ final class ExportCommand implements Callable<Integer> {
         }
         RowWriter<StoredReport> writer = format.openReportWriter(stream);
         if (archiveDirectory != null) {
-            Validation.require(Files.isDirectory(archiveDirectory), archiveDirectory + " is not a directory");
             ReportQuery query =
                     ReportPager.convertQuery(filter.createQuery(PAGE_SIZE)).build();
-            ArchiveReader.readReports(
-                    LocalDisk.open(archiveDirectory),
-                    query,
-                    rows -> writePage(ReportPager.convertArchivedReports(rows, query.getComponent()), writer));
+            FileLocations.readStore(
+                    archiveDirectory,
+                    archive -> ArchiveReader.readReports(
+                            archive,
+                            query,
+                            rows -> writePage(ReportPager.convertArchivedReports(rows, query.getComponent()), writer)));
         } else {
             for (Iterator<List<StoredReport>> pages =
                             filter.streamPages(connection.connect(), PAGE_SIZE).iterator();

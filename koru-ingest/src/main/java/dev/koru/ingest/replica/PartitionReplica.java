@@ -4,6 +4,7 @@ import dev.koru.consensus.LogStatus;
 import dev.koru.ingest.segment.SegmentArchiver;
 import dev.koru.ingest.segment.SegmentId;
 import dev.koru.ingest.segment.SegmentStore;
+import dev.koru.ingest.segment.SumsStore;
 import dev.koru.ingest.state.EventTally;
 import dev.koru.ingest.state.PartitionStateMachine;
 import java.util.Optional;
@@ -17,6 +18,7 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
 
     private final ReplicaContext context;
     private final SegmentStore store;
+    private final SumsStore sums;
     private final Optional<SegmentArchiver> archiver;
     private final PartitionLog log;
     private final PartitionSplitter splitter;
@@ -35,6 +37,7 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
         openMillis = context.eventLoop().getTimeMillis();
         StorageServices storage = context.services().storage();
         store = storage.createStore(context.getGroupName(), context.eventLoop(), this::fetchFromLeader);
+        sums = storage.createSumsStore(store, context.eventLoop());
         archiver = storage.createArchiver(store, context.getGroupName(), context.eventLoop());
         log = new PartitionLog(context, new PartitionStateMachine(store, this));
         splitter = new PartitionSplitter(context, log, storage.createSplitWorker(context.eventLoop()));
@@ -46,6 +49,7 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
         ReportExporter exporter = new ReportExporter(
                 log,
                 store,
+                sums,
                 fetcher,
                 storage.createExportWorker(context.eventLoop()),
                 context.services().controllers());
@@ -185,6 +189,7 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
                 ids -> archiver.map(archive -> archive.confirmArchived(ids)).orElse(ids));
         store.skipSegments(new StorageQuorum(log, statuses)::isWrittenOnMajority);
         archiver.ifPresent(SegmentArchiver::archiveSegments);
+        sums.runMaintenance(log.getGroup().getStatus().generation());
         placement.followTopology();
         fetcher.repairSegments();
         statuses.pollPeers();

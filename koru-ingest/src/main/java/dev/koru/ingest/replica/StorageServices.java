@@ -1,45 +1,44 @@
 package dev.koru.ingest.replica;
 
 import dev.koru.ingest.segment.BlockingWorker;
+import dev.koru.ingest.segment.SegmentArchive;
 import dev.koru.ingest.segment.SegmentArchiver;
 import dev.koru.ingest.segment.SegmentFiles;
 import dev.koru.ingest.segment.SegmentStore;
+import dev.koru.ingest.segment.SumsStore;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.ObjectStore;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 
 /** The disks and worker threads on which a node stores, archives and exports segments. Thread-safe. */
 public final class StorageServices {
-    private record Archive(BlockingWorker.Task<Disk> disk, Executor worker) {}
+    private record Archive(ObjectStore store, Executor worker) {}
 
-    private final String nodeName;
     private final Disk segmentDisk;
     private final long reservedBytes;
     private final Executor segmentWorker;
     private final Executor exportWorker;
     private final Executor splitWorker;
+    private final Executor sumsWorker;
     private final Optional<Archive> archive;
 
     public StorageServices(
-            Environment environment,
-            String nodeName,
-            Disk segmentDisk,
-            long reservedBytes,
-            Optional<BlockingWorker.Task<Disk>> archiveDisk) {
-        this.nodeName = nodeName;
+            Environment environment, Disk segmentDisk, long reservedBytes, Optional<ObjectStore> archiveStore) {
         this.segmentDisk = segmentDisk;
         this.reservedBytes = reservedBytes;
         segmentWorker = environment.createWorker("ingest-segments");
         exportWorker = environment.createWorker("ingest-export");
         splitWorker = environment.createWorker("ingest-splits");
-        archive = archiveDisk.map(disk -> new Archive(disk, environment.createWorker("ingest-archive")));
+        sumsWorker = environment.createWorker("ingest-sums");
+        archive = archiveStore.map(store -> new Archive(store, environment.createWorker("ingest-archive")));
     }
 
     SegmentStore createStore(String groupName, EventLoop eventLoop, SegmentStore.PeerSource peerSource) {
         return new SegmentStore(
-                new SegmentFiles(() -> segmentDisk, groupName, nodeName),
+                new SegmentFiles(segmentDisk, groupName),
                 new BlockingWorker(segmentWorker, eventLoop),
                 reservedBytes,
                 peerSource);
@@ -47,9 +46,11 @@ public final class StorageServices {
 
     Optional<SegmentArchiver> createArchiver(SegmentStore store, String groupName, EventLoop eventLoop) {
         return archive.map(target -> new SegmentArchiver(
-                store,
-                new SegmentFiles(target.disk(), groupName, nodeName),
-                new BlockingWorker(target.worker(), eventLoop)));
+                store, new SegmentArchive(target.store(), groupName), new BlockingWorker(target.worker(), eventLoop)));
+    }
+
+    SumsStore createSumsStore(SegmentStore store, EventLoop eventLoop) {
+        return new SumsStore(store, new BlockingWorker(sumsWorker, eventLoop));
     }
 
     BlockingWorker createSplitWorker(EventLoop eventLoop) {

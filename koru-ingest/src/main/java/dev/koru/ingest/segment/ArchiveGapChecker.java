@@ -1,6 +1,7 @@
 package dev.koru.ingest.segment;
 
 import dev.koru.ingest.proto.SegmentColumns;
+import dev.koru.runtime.DamagedObjectException;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Optional;
@@ -10,7 +11,7 @@ import java.util.Optional;
  * others. The arrival times of its intact neighbours bound those of such a segment.
  */
 final class ArchiveGapChecker {
-    private final SegmentFiles files;
+    private final SegmentArchive archive;
     private final ReportFilter filter;
     private long generation = -1;
     private long previousNumber = -1;
@@ -20,13 +21,13 @@ final class ArchiveGapChecker {
     /** Describes the first unavailable segment since the last intact one, or is empty. */
     private String gapDescription = "";
 
-    ArchiveGapChecker(SegmentFiles files, ReportFilter filter) {
-        this.files = files;
+    ArchiveGapChecker(SegmentArchive archive, ReportFilter filter) {
+        this.archive = archive;
         this.filter = filter;
     }
 
-    /** Returns the file, or empty if it is unreadable. Call it in the order of generations, and then of numbers. */
-    Optional<byte[]> readNextSegment(SegmentId id) throws IOException {
+    /** Returns what can match {@code selection}, or empty if that is damaged. Call it in the order of generations, and then of numbers. */
+    Optional<SegmentContent> readNextSegment(SegmentId id, ReportFilter selection) throws IOException {
         if (id.generation() != generation) {
             finishGeneration();
             generation = id.generation();
@@ -34,23 +35,23 @@ final class ArchiveGapChecker {
         }
         if (previousNumber >= 0 && id.number() > previousNumber + 1) {
             recordGap("the archive lacks segments " + (previousNumber + 1) + " to " + (id.number() - 1) + " of "
-                    + files.getPartitionName());
+                    + archive.partitionName());
         }
         previousNumber = id.number();
         maxNumber = Math.max(maxNumber, id.number());
-        byte[] file;
+        SegmentContent content;
         try {
-            file = files.readSegment(id);
-        } catch (IOException e) {
-            recordGap(files.getPartitionName() + "/" + id + ": " + e.getMessage());
+            content = archive.readContent(id, selection);
+        } catch (DamagedObjectException e) {
+            recordGap(archive.getPath(id) + ": " + e.getMessage());
             return Optional.empty();
         }
-        SegmentColumns columns = SegmentFormat.unwrapColumns(file);
+        SegmentColumns columns = content.shared();
         if (columns.hasMinArrivalEpochMillis()) {
             checkGap(columns.getMinArrivalEpochMillis());
             lastArrivalEpochMillis = columns.getMaxArrivalEpochMillis();
         }
-        return Optional.of(file);
+        return Optional.of(content);
     }
 
     /** Also call it after the last segment. */

@@ -2,16 +2,15 @@ package dev.koru.ingest.segment;
 
 import dev.koru.protocol.wire.ReportQuery;
 import dev.koru.protocol.wire.StoredReport;
-import dev.koru.runtime.Disk;
+import dev.koru.runtime.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 
-/** Reads an archive directory without a running cluster. */
+/** Reads an archive without a running cluster. */
 public final class ArchiveReader {
     /** Receives consecutive pages of reports. */
     @FunctionalInterface
@@ -27,7 +26,7 @@ public final class ArchiveReader {
      *
      * @throws IOException if {@code archive} has no segment, or one that can have matches is missing or corrupt
      */
-    public static void readReports(Disk archive, ReportQuery query, PageConsumer consumer) throws IOException {
+    public static void readReports(ObjectStore archive, ReportQuery query, PageConsumer consumer) throws IOException {
         SegmentScanner.checkLimit(query.getLimit());
         ReportFilter filter = ReportFilter.fromQuery(query);
         List<ArchivedSegment> segments = ArchivedSegment.listSegments(archive);
@@ -38,16 +37,12 @@ public final class ArchiveReader {
                 segments.stream().anyMatch(ArchivedSegment::superseded) ? omitDuplicates(filter, consumer) : consumer;
         Map<String, ArchiveGapChecker> checkers = new HashMap<>();
         for (ArchivedSegment segment : segments) {
-            Optional<byte[]> file = checkers.computeIfAbsent(
-                            segment.files().getPartitionName(), name -> new ArchiveGapChecker(segment.files(), filter))
-                    .readNextSegment(segment.id());
-            if (file.isPresent()) {
-                readSegment(
-                        new SegmentScanner.Position(
-                                segment.id(), segment.superseded() ? filter.withoutArrivalConditions() : filter, 0),
-                        file.get(),
-                        query.getLimit(),
-                        uniqueConsumer);
+            ReportFilter selection = segment.superseded() ? filter.withoutArrivalConditions() : filter;
+            Optional<SegmentContent> content = checkers.computeIfAbsent(
+                            segment.archive().partitionName(), name -> new ArchiveGapChecker(segment.archive(), filter))
+                    .readNextSegment(segment.id(), selection);
+            if (content.isPresent()) {
+                readPages(new SegmentReader(content.get(), selection, 0), query.getLimit(), uniqueConsumer);
             }
         }
         for (ArchiveGapChecker checker : checkers.values()) {
@@ -62,17 +57,12 @@ public final class ArchiveReader {
                 .toList());
     }
 
-    private static void readSegment(SegmentScanner.Position start, byte[] file, int limit, PageConsumer consumer)
-            throws IOException {
-        SegmentScanner scanner = new SegmentScanner();
-        OptionalLong offset = OptionalLong.of(0);
-        while (offset.isPresent()) {
+    private static void readPages(SegmentReader reader, int limit, PageConsumer consumer) throws IOException {
+        while (reader.hasNext()) {
             List<StoredReport> page = new ArrayList<>();
-            offset = scanner.scanSegment(
-                    new SegmentScanner.Position(start.id(), start.filter(), offset.getAsLong()),
-                    file,
-                    limit,
-                    page::add);
+            while (page.size() < limit && reader.hasNext()) {
+                page.add(reader.next());
+            }
             consumer.acceptPage(page);
         }
     }

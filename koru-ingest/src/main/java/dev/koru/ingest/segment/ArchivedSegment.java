@@ -1,6 +1,6 @@
 package dev.koru.ingest.segment;
 
-import dev.koru.runtime.Disk;
+import dev.koru.runtime.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,17 +11,17 @@ import java.util.List;
  *
  * @param superseded true if a forced recovery or a rebuild continued without it, so that its reports may have been resent
  */
-record ArchivedSegment(SegmentFiles files, SegmentId id, boolean superseded) {
+record ArchivedSegment(SegmentArchive archive, SegmentId id, boolean superseded) {
     private static final Comparator<SegmentId> SEAL_ORDER = Comparator.comparingLong(SegmentId::generation)
             .thenComparingLong(SegmentId::number)
             .thenComparing(SegmentId::directoryName);
 
     /** Returns the segments of all partitions, in the order of their generations, and then by partition and number. */
-    static List<ArchivedSegment> listSegments(Disk archive) throws IOException {
+    static List<ArchivedSegment> listSegments(ObjectStore store) throws IOException {
         List<ArchivedSegment> segments = new ArrayList<>();
-        for (String name : archive.listNames()) {
+        for (String name : store.listNames("")) {
             if (name.matches("partition-\\d+")) {
-                segments.addAll(listPartition(new SegmentFiles(() -> archive, name, "")));
+                segments.addAll(listPartition(new SegmentArchive(store, name)));
             }
         }
         // A rebuild restarts the numbers, and can give the sites of any partition to another.
@@ -29,28 +29,28 @@ record ArchivedSegment(SegmentFiles files, SegmentId id, boolean superseded) {
         for (int index = 1; index < segments.size(); index++) {
             ArchivedSegment segment = segments.get(index);
             if (segment.id().number() == 0
-                    && segment.files().equals(segments.get(index - 1).files())) {
+                    && segment.archive().equals(segments.get(index - 1).archive())) {
                 rebuildGeneration = Math.max(rebuildGeneration, segment.id().generation());
             }
         }
         long minGeneration = rebuildGeneration;
         return segments.stream()
                 .map(segment -> segment.id().generation() < minGeneration
-                        ? new ArchivedSegment(segment.files(), segment.id(), true)
+                        ? new ArchivedSegment(segment.archive(), segment.id(), true)
                         : segment)
                 .sorted(Comparator.comparingLong(segment -> segment.id().generation()))
                 .toList();
     }
 
     /** A segment is superseded if a later one has the same or a lower number. */
-    private static List<ArchivedSegment> listPartition(SegmentFiles files) throws IOException {
+    private static List<ArchivedSegment> listPartition(SegmentArchive archive) throws IOException {
         List<SegmentId> ids =
-                files.listAllSegments().stream().sorted(SEAL_ORDER).toList();
+                archive.listAllSegments().stream().sorted(SEAL_ORDER).toList();
         ArchivedSegment[] segments = new ArchivedSegment[ids.size()];
         long minLaterNumber = Long.MAX_VALUE;
         for (int index = ids.size() - 1; index >= 0; index--) {
             SegmentId id = ids.get(index);
-            segments[index] = new ArchivedSegment(files, id, id.number() >= minLaterNumber);
+            segments[index] = new ArchivedSegment(archive, id, id.number() >= minLaterNumber);
             minLaterNumber = Math.min(minLaterNumber, id.number());
         }
         return List.of(segments);

@@ -28,6 +28,9 @@ public final class CohortResolver {
         private static final Moves NONE = new Moves(List.of(), List.of());
     }
 
+    /** The cohort of the reports that a robot ended at one site in a half-open interval. The names are empty if it is unknown. */
+    record Stay(String hardwareRevision, String task, long fromEpochMillis, long toEpochMillis) {}
+
     /** {@code fleet} has the cohorts that a split at feature level 2 removed without a record. It can be empty. */
     public CohortResolver(PartitionInventory inventory, FleetTable fleet, Map<String, Moves> movesByRobot) {
         this.inventory = inventory;
@@ -72,25 +75,31 @@ public final class CohortResolver {
 
     /** Returns {@code report} with its hardware revision and task. */
     public StoredReport addCohort(StoredReport report) {
-        CohortPeriod period = findPeriod(report);
+        Stay stay = findStay(report.getRobotName(), report.getSiteName(), report.getEndEpochMillis());
         return report.toBuilder()
-                .setHardwareRevision(period.getHardwareRevision())
-                .setTask(period.getTask())
+                .setHardwareRevision(stay.hardwareRevision())
+                .setTask(stay.task())
                 .build();
     }
 
-    /** Returns the period at the report's site and time. An offline robot still reports from a site that it has left. */
-    CohortPeriod findPeriod(StoredReport report) {
+    /** Returns the stay at a report's site and end time. An offline robot still reports from a site that it has left. */
+    Stay findStay(String robotName, String siteName, long endEpochMillis) {
         CohortPeriod found = CohortPeriod.getDefaultInstance();
-        for (CohortPeriod period : periodsByRobot.computeIfAbsent(report.getRobotName(), this::listRobotPeriods)) {
-            if (period.getSiteName().equals(report.getSiteName())) {
-                found = period;
-                if (period.getEndEpochMillis() > report.getEndEpochMillis()) {
-                    break;
+        long fromEpochMillis = Long.MIN_VALUE;
+        for (CohortPeriod period : periodsByRobot.computeIfAbsent(robotName, this::listRobotPeriods)) {
+            if (period.getSiteName().equals(siteName)) {
+                if (period.getEndEpochMillis() > endEpochMillis) {
+                    return new Stay(
+                            period.getHardwareRevision(),
+                            period.getTask(),
+                            fromEpochMillis,
+                            period.getEndEpochMillis());
                 }
+                found = period;
+                fromEpochMillis = period.getEndEpochMillis();
             }
         }
-        return found;
+        return new Stay(found.getHardwareRevision(), found.getTask(), fromEpochMillis, Long.MAX_VALUE);
     }
 
     private List<CohortPeriod> listRobotPeriods(String robotName) {

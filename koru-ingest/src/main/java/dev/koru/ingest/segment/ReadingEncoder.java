@@ -8,21 +8,20 @@ import dev.koru.protocol.report.MetricTag;
 import dev.koru.protocol.report.ReportCodec;
 import dev.koru.protocol.report.ReportCursor;
 import dev.koru.protocol.report.TagCache;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Moves the readings of a segment's reports into one column per metric. Not thread-safe. */
+/** Moves the readings of a chunk's reports into one column per metric. Not thread-safe. */
 final class ReadingEncoder {
     private final ByteWriter tags = new ByteWriter(0);
     private final Map<MetricKey, ReadingColumn.Writer> columns = new LinkedHashMap<>();
-    private final List<TagCache<ReadingColumn.Writer>> columnsByNames;
+    private final Map<Integer, TagCache<ReadingColumn.Writer>> columnsByNames = new HashMap<>();
+    private final List<MetricNames> nameLists;
 
     ReadingEncoder(List<MetricNames> nameLists) {
-        columnsByNames = nameLists.stream()
-                .map(names -> new TagCache<>(
-                        names, key -> columns.computeIfAbsent(key, absent -> new ReadingColumn.Writer())))
-                .toList();
+        this.nameLists = nameLists;
     }
 
     /** Keeps the readings of {@code reports}, and appends the rest to {@code fixedFields}. */
@@ -31,7 +30,7 @@ final class ReadingEncoder {
             fixedFields.writeBytes(reports, offset, endOffset - offset);
             return;
         }
-        TagCache<ReadingColumn.Writer> streamColumns = columnsByNames.get(namesNumber);
+        TagCache<ReadingColumn.Writer> streamColumns = columnsByNames.computeIfAbsent(namesNumber, this::createCache);
         ReportCursor cursor = new ReportCursor(reports, offset, endOffset - offset, MetricNames.MAX_COUNT);
         while (cursor.hasRemaining()) {
             int startOffset = cursor.getOffset();
@@ -52,5 +51,10 @@ final class ReadingEncoder {
         segment.setReadingTags(tags.compressContent());
         columns.forEach((key, column) ->
                 segment.addReadings(column.encodeColumn().setName(key.name()).setCounter(key.isCounter())));
+    }
+
+    private TagCache<ReadingColumn.Writer> createCache(int namesNumber) {
+        return new TagCache<>(
+                nameLists.get(namesNumber), key -> columns.computeIfAbsent(key, absent -> new ReadingColumn.Writer()));
     }
 }

@@ -1,8 +1,12 @@
 package dev.koru.ingest.segment;
 
+import com.google.protobuf.ByteString;
+import dev.koru.ingest.proto.SegmentColumns;
+import dev.koru.ingest.proto.SegmentDirectory;
 import dev.koru.protocol.wire.ReportQuery;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** The conditions of a {@link ReportQuery}. An empty set or optional matches everything. */
 public record ReportFilter(
@@ -34,6 +38,41 @@ public record ReportFilter(
                 robotNames, siteNames, modelId, Optional.empty(), Long.MIN_VALUE, Long.MAX_VALUE, component, cutoff);
     }
 
+    ReportFilter withRobots(Set<String> names) {
+        return new ReportFilter(
+                Set.copyOf(names), siteNames, modelId, late, fromEpochMillis, toEpochMillis, component, cutoff);
+    }
+
+    /** Returns whether the directory of a segment can rule out any of its chunks. */
+    boolean isSelective() {
+        return !robotNames.isEmpty()
+                || !siteNames.isEmpty()
+                || cutoff.isPresent()
+                || fromEpochMillis != Long.MIN_VALUE
+                || toEpochMillis != Long.MAX_VALUE;
+    }
+
+    boolean overlapsSegment(SegmentColumns shared) {
+        return !shared.hasMinArrivalEpochMillis()
+                || overlapsArrivals(shared.getMinArrivalEpochMillis(), shared.getMaxArrivalEpochMillis());
+    }
+
+    /** Returns a test that is false only for chunks without a match. */
+    Predicate<SegmentDirectory.Chunk> createChunkCondition() {
+        long[] robotKeys = hashNames(robotNames);
+        long[] siteKeys = hashNames(siteNames);
+        return chunk -> (robotKeys.length == 0 || KeyFilter.mayContainAny(chunk.getKeyFilter(), robotKeys))
+                && (siteKeys.length == 0 || KeyFilter.mayContainAny(chunk.getKeyFilter(), siteKeys))
+                && cutoff.map(limit -> chunk.getMinEndEpochMillis() <= limit.getEndEpochMillis()
+                                || (limit.hasExemptModelId()
+                                        && KeyFilter.mayContainAny(chunk.getKeyFilter(), limit.getExemptModelId())))
+                        .orElse(true);
+    }
+
+    boolean matchesLateFlag(boolean isLate) {
+        return late.isEmpty() || late.get() == isLate;
+    }
+
     boolean matchesStream(ReportStream stream) {
         return (robotNames.isEmpty() || robotNames.contains(stream.robotName()))
                 && (siteNames.isEmpty() || siteNames.contains(stream.siteName()))
@@ -49,10 +88,17 @@ public record ReportFilter(
     }
 
     boolean matchesRow(long arrivalEpochMillis, boolean isLate) {
-        return late.orElse(isLate) == isLate && overlapsArrivals(arrivalEpochMillis, arrivalEpochMillis);
+        return matchesLateFlag(isLate) && overlapsArrivals(arrivalEpochMillis, arrivalEpochMillis);
     }
 
     boolean overlapsArrivals(long minEpochMillis, long maxEpochMillis) {
         return maxEpochMillis >= fromEpochMillis && (minEpochMillis < toEpochMillis || toEpochMillis == Long.MAX_VALUE);
+    }
+
+    private static long[] hashNames(Set<String> names) {
+        return names.stream()
+                .map(ByteString::copyFromUtf8)
+                .mapToLong(KeyFilter::hashName)
+                .toArray();
     }
 }

@@ -8,6 +8,7 @@ import dev.koru.protocol.Components;
 import dev.koru.protocol.report.MetricNames;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** What consecutive reports of a robot have in common. It holds names, so a segment is readable without the inventory. */
 public record ReportStream(
@@ -31,11 +32,11 @@ public record ReportStream(
         return index < 0 ? 0 : otherModels.getModelIds(index);
     }
 
-    static List<ReportStream> readAll(SegmentColumns columns) {
+    static List<ReportStream> readAll(
+            SegmentColumns columns, List<MetricNames> nameLists, List<ComponentModelIds> componentModels) {
         ByteReader input = ByteReader.fromCompressed(columns.getStreams());
         ByteReader nameNumbers = ByteReader.fromCompressed(columns.getStreamNameNumbers());
         ByteReader componentNumbers = ByteReader.fromCompressed(columns.getStreamComponentNumbers());
-        List<MetricNames> nameLists = MetricNames.parseTable(columns.getMetricNamesList());
         List<ReportStream> streams = new ArrayList<>();
         while (input.hasRemaining()) {
             String robotName = input.readString();
@@ -44,10 +45,17 @@ public record ReportStream(
             MetricNames names = nameLists.get(nameNumbers.hasRemaining() ? nameNumbers.readInt() : 0);
             int number = componentNumbers.hasRemaining() ? componentNumbers.readInt() : 0;
             ComponentModelIds otherModels =
-                    number == 0 ? ComponentModelIds.getDefaultInstance() : columns.getComponentModels(number - 1);
+                    number == 0 ? ComponentModelIds.getDefaultInstance() : componentModels.get(number - 1);
             streams.add(new ReportStream(robotName, siteName, input.readVarint(), modelId, names, otherModels));
         }
         return streams;
+    }
+
+    /** Passes the {@link KeyFilter} keys of a result of {@link #writeTo} to {@code keys}. */
+    static void listKeys(ByteReader input, LongConsumer keys) {
+        keys.accept(KeyFilter.hashName(input.readBytes(input.readInt())));
+        keys.accept(KeyFilter.hashName(input.readBytes(input.readInt())));
+        keys.accept(input.readVarint());
     }
 
     /** Omits the metric names and the other models, which many streams share. */

@@ -1,9 +1,12 @@
 package dev.koru.ingest.segment;
 
+import dev.koru.runtime.DamagedObjectException;
 import dev.koru.runtime.Futures;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,7 +33,7 @@ public final class SegmentArchiver {
     }
 
     private final SegmentStore store;
-    private final SegmentFiles archive;
+    private final SegmentArchive archive;
     private final BlockingWorker worker;
     private final Map<SegmentId, Check> pendingChecks = new LinkedHashMap<>();
     /** The segments that wait for their deletion, and that were marked as unarchived again for it. */
@@ -43,7 +46,7 @@ public final class SegmentArchiver {
     private String problem = "";
 
     /** {@code store} must be unused so far. {@code worker} must not be its worker, so that a stalled archive delays no local write. */
-    public SegmentArchiver(SegmentStore store, SegmentFiles archive, BlockingWorker worker) {
+    public SegmentArchiver(SegmentStore store, SegmentArchive archive, BlockingWorker worker) {
         this.store = store;
         this.archive = archive;
         this.worker = worker;
@@ -65,7 +68,7 @@ public final class SegmentArchiver {
     /** Returns why the last attempt failed or the current one is overdue, or the empty string. */
     public String getProblem() {
         return running && worker.eventLoop().getTimeMillis() - progressMillis > STALL_TIMEOUT_MILLIS
-                ? "a file operation has not returned for over " + STALL_TIMEOUT_MILLIS / 1000 + " s"
+                ? "an operation has not returned for over " + STALL_TIMEOUT_MILLIS / 1000 + " s"
                 : problem;
     }
 
@@ -87,9 +90,9 @@ public final class SegmentArchiver {
         if (!running && worker.eventLoop().getTimeMillis() >= nextRunMillis) {
             running = true;
             progressMillis = worker.eventLoop().getTimeMillis();
-            worker.submitTask(archive::getFreeBytes).whenComplete((freeBytes, failure) -> {
-                problem = failure == null ? "" : failure.toString();
-                archiveNextSegment(List.copyOf(pendingChecks.keySet()).iterator());
+            worker.submitAction(archive.store()::checkAccess).whenComplete((checked, failure) -> {
+                problem = failure == null ? "" : describeFailure(failure);
+                archiveNextSegment(List.copyOf(pendingChecks.keySet()).iterator(), new HashMap<>());
             });
         }
     }
@@ -102,7 +105,8 @@ public final class SegmentArchiver {
         }
     }
 
-    private void archiveNextSegment(Iterator<SegmentId> ids) {
+    /** {@code listing} belongs to the worker. */
+    private void archiveNextSegment(Iterator<SegmentId> ids, Map<String, Set<SegmentId>> listing) {
         progressMillis = worker.eventLoop().getTimeMillis();
         if (!ids.hasNext()) {
             running = false;
@@ -111,21 +115,40 @@ public final class SegmentArchiver {
         }
         SegmentId id = ids.next();
         Check check = pendingChecks.get(id);
-        worker.submitTask(() -> check == Check.FILE_EXISTS && archive.hasSegment(id))
+        worker.submitTask(() -> check == Check.FILE_EXISTS && isListed(id, listing))
                 .thenCompose(exists -> exists ? CompletableFuture.completedFuture(true) : copySegment(id))
                 .whenComplete((archived, failure) -> {
                     if (failure != null) {
-                        problem = Futures.unwrapFailure(failure).toString();
+                        problem = describeFailure(failure);
                         LOG.warn(
                                 "Segment {} of {} cannot be archived, and is retained until it is: {}",
                                 id,
-                                archive.getPartitionName(),
+                                archive.partitionName(),
                                 failure.getMessage());
                     } else if (archived) {
                         pendingChecks.remove(id, check);
                     }
-                    archiveNextSegment(failure == null ? ids : Collections.emptyIterator());
+                    archiveNextSegment(failure == null ? ids : Collections.emptyIterator(), listing);
                 });
+    }
+
+    /** {@code listing} keeps the last directory, so that a restart costs one request for each hour instead of each segment. */
+    private boolean isListed(SegmentId id, Map<String, Set<SegmentId>> listing) throws IOException {
+        Set<SegmentId> ids = listing.get(id.directoryName());
+        if (ids == null) {
+            ids = Set.copyOf(archive.listSegments(id.directoryName()));
+            listing.clear();
+            listing.put(id.directoryName(), ids);
+        }
+        return ids.contains(id);
+    }
+
+    /** The message of a file system's error can be only a path. */
+    private static String describeFailure(Throwable failure) {
+        Throwable cause = Futures.unwrapFailure(failure);
+        return cause instanceof FileSystemException || cause.getMessage() == null
+                ? cause.toString()
+                : cause.getMessage();
     }
 
     /** Without an intact local file, the result is true if a peer has archived an intact one. */
@@ -150,14 +173,15 @@ public final class SegmentArchiver {
         }
     }
 
+    /** Throws if the store fails, because the copy may then be intact and have other rows. */
     private Optional<byte[]> readIntactCopy(SegmentId id) throws IOException {
         if (!archive.hasSegment(id)) {
             return Optional.empty();
         }
         try {
             return Optional.of(archive.readSegment(id));
-        } catch (IOException e) {
-            LOG.warn("The archived copy of {}/{} is damaged: {}", archive.getPartitionName(), id, e.getMessage());
+        } catch (DamagedObjectException e) {
+            LOG.warn("The archived copy of {}/{} is damaged: {}", archive.partitionName(), id, e.getMessage());
             return Optional.empty();
         }
     }

@@ -1,45 +1,51 @@
 package dev.koru.ingest.segment;
 
-import dev.koru.ingest.encoding.ByteReader;
-import dev.koru.ingest.encoding.ByteWriter;
 import dev.koru.ingest.proto.SegmentColumns;
+import dev.koru.ingest.proto.SegmentDirectory;
 import dev.koru.ingest.proto.SegmentRows;
 import dev.koru.protocol.report.MetricNames;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Turns the rows of an {@link OpenSegment} into a segment file. It groups the rows by stream, in robot id order, and
- * splits them into columns of varints. A row's sequence number and arrival time are stored as the difference from a
- * prediction by the previous row of its stream.
+ * divides the streams into chunks, so that one robot's reports can be read without the others.
  */
 public final class SegmentEncoder {
     /** Agents send one frame per second. */
     static final long EXPECTED_ARRIVAL_GAP_MILLIS = 1000;
 
-    private static final int ROW_HEADER_BYTES = 2 * Integer.BYTES;
+    /** A chunk ends with the stream that brings its rows to this size. journal/report-index.md compares other sizes. */
+    private static final int CHUNK_ROW_BYTES = 128 << 10;
 
-    private final ByteWriter streamSizes;
-    private final ByteWriter shapes;
-    private final ByteWriter arrivals;
-    private final ByteWriter ages;
-    private final ByteWriter reports;
-    private final ByteWriter streamNameNumbers = new ByteWriter(0);
-    private final ReadingEncoder readings;
-
-    private SegmentEncoder(SegmentRows source) {
-        readings = new ReadingEncoder(MetricNames.parseTable(source.getMetricNamesList()));
-        int columnBytes = 3 * source.getRowCount();
-        streamSizes = new ByteWriter(3 * source.getStreamCount());
-        shapes = new ByteWriter(columnBytes);
-        arrivals = new ByteWriter(columnBytes);
-        ages = new ByteWriter(columnBytes);
-        reports = new ByteWriter(source.getRows().size() - ROW_HEADER_BYTES * source.getRowCount());
-    }
+    private SegmentEncoder() {}
 
     public static byte[] encodeSegment(SegmentRows source) {
-        SegmentEncoder encoder = new SegmentEncoder(source);
+        SegmentColumns.Builder shared = SegmentColumns.newBuilder()
+                .addAllMetricNames(source.getMetricNamesList())
+                .addAllComponentModels(source.getComponentModelsList())
+                .setBaseEpochMillis(source.getBaseEpochMillis())
+                .setMinArrivalEpochMillis(source.getMinArrivalEpochMillis())
+                .setMaxArrivalEpochMillis(source.getMaxArrivalEpochMillis());
+        if (!source.getIndexed()) {
+            encodeChunks(source, Integer.MAX_VALUE, chunk -> shared.mergeFrom(chunk.buildColumns()));
+            return SegmentFormat.wrapColumns(shared.build());
+        }
+        SegmentDirectory.Builder directory = SegmentDirectory.newBuilder().setShared(shared);
+        List<SegmentColumns> chunks = new ArrayList<>();
+        encodeChunks(source, CHUNK_ROW_BYTES, chunk -> {
+            directory.addChunks(chunk.buildEntry());
+            chunks.add(chunk.buildColumns());
+        });
+        return SegmentFormat.wrapChunks(directory, chunks);
+    }
+
+    /** Passes at least one chunk to {@code consumer}. */
+    private static void encodeChunks(SegmentRows source, int chunkRowBytes, Consumer<ChunkEncoder> consumer) {
         ByteBuffer rows = source.getRows().asReadOnlyByteBuffer().slice();
         int[] streamOffsets = computeStreamOffsets(rows, source.getStreamCount());
         byte[] groupedRows = groupRows(rows, streamOffsets.clone());
@@ -47,40 +53,26 @@ public final class SegmentEncoder {
                 source.getStreamNameNumbers().asReadOnlyByteBuffer().asIntBuffer();
         IntBuffer componentNumbers =
                 source.getStreamComponentNumbers().asReadOnlyByteBuffer().asIntBuffer();
-        ByteWriter sortedComponentNumbers = new ByteWriter(0);
         IntBuffer keys = source.getStreamKeys().asReadOnlyByteBuffer().asIntBuffer();
         byte[] streams = source.getStreams().toByteArray();
-        ByteWriter sortedStreams = new ByteWriter(streams.length);
+        List<MetricNames> nameLists = MetricNames.parseTable(source.getMetricNamesList());
+        int expectedRowBytes = Math.min(chunkRowBytes, groupedRows.length);
+        ChunkEncoder chunk = new ChunkEncoder(source, nameLists, expectedRowBytes);
         for (long key : sortStreams(keys)) {
             int index = (int) key;
             if (streamOffsets[index] == streamOffsets[index + 1]) {
                 continue;
             }
-            int startOffset = index == 0 ? 0 : keys.get(2 * index - 1);
-            sortedStreams.writeBytes(streams, startOffset, keys.get(2 * index + 1) - startOffset);
-            encoder.encodeStream(groupedRows, streamOffsets[index], streamOffsets[index + 1], nameNumbers.get(index));
-            if (source.getComponentModelsCount() > 0) {
-                sortedComponentNumbers.writeVarint(componentNumbers.get(index));
+            if (chunk.getRowBytes() >= chunkRowBytes) {
+                consumer.accept(chunk);
+                chunk = new ChunkEncoder(source, nameLists, expectedRowBytes);
             }
+            chunk.addStream(
+                    Arrays.copyOfRange(streams, index == 0 ? 0 : keys.get(2 * index - 1), keys.get(2 * index + 1)),
+                    source.getComponentModelsCount() > 0 ? componentNumbers.get(index) : 0);
+            chunk.addRows(groupedRows, streamOffsets[index], streamOffsets[index + 1], nameNumbers.get(index));
         }
-        SegmentColumns.Builder columns = SegmentColumns.newBuilder();
-        if (source.getComponentModelsCount() > 0) {
-            columns.addAllComponentModels(source.getComponentModelsList())
-                    .setStreamComponentNumbers(sortedComponentNumbers.compressContent());
-        }
-        encoder.readings.writeTo(columns);
-        return SegmentFormat.wrapColumns(columns.addAllMetricNames(source.getMetricNamesList())
-                .setStreamNameNumbers(encoder.streamNameNumbers.compressContent())
-                .setBaseEpochMillis(source.getBaseEpochMillis())
-                .setMinArrivalEpochMillis(source.getMinArrivalEpochMillis())
-                .setMaxArrivalEpochMillis(source.getMaxArrivalEpochMillis())
-                .setStreams(sortedStreams.compressContent())
-                .setStreamSizes(encoder.streamSizes.compressContent())
-                .setShapes(encoder.shapes.compressContent())
-                .setArrivals(encoder.arrivals.compressContent())
-                .setAges(encoder.ages.compressContent())
-                .setReports(encoder.reports.compressContent())
-                .build());
+        consumer.accept(chunk);
     }
 
     /** Each element of the result has a robot id in its high half and a stream index in its low half. */
@@ -116,32 +108,5 @@ public final class SegmentEncoder {
             offset += Integer.BYTES + rowBytes;
         }
         return grouped;
-    }
-
-    private void encodeStream(byte[] groupedRows, int startOffset, int endOffset, int namesNumber) {
-        ByteReader rows = new ByteReader(groupedRows);
-        rows.setPosition(startOffset);
-        int reportsOffset = reports.getSize();
-        int rowCount = 0;
-        long expectedSequence = 0;
-        long expectedArrival = 0;
-        while (rows.getPosition() < endOffset) {
-            int rowEndOffset = rows.readFixedInt() + rows.getPosition();
-            long sequence = rows.readVarint();
-            long shape = rows.readVarint();
-            long arrival = rows.readSignedVarint();
-            shapes.writeSignedVarint(sequence - expectedSequence);
-            shapes.writeVarint(shape);
-            arrivals.writeSignedVarint(arrival - expectedArrival);
-            ages.writeVarint(rows.readVarint());
-            readings.splitReports(groupedRows, rows.getPosition(), rowEndOffset, namesNumber, reports);
-            rows.setPosition(rowEndOffset);
-            expectedSequence = sequence + BlockShape.getReportCount(shape);
-            expectedArrival = arrival + EXPECTED_ARRIVAL_GAP_MILLIS;
-            rowCount++;
-        }
-        streamNameNumbers.writeVarint(namesNumber);
-        streamSizes.writeVarint(rowCount);
-        streamSizes.writeVarint(reports.getSize() - reportsOffset);
     }
 }

@@ -158,6 +158,16 @@ public final class SegmentStore implements SegmentSink {
         return !index.listSegments(0, Long.MAX_VALUE).isEmpty() || !unreadableIds.isEmpty();
     }
 
+    SegmentFiles getFiles() {
+        return files;
+    }
+
+    /** Returns whether the segment has a file that is not known to be unreadable, and that is not about to be replaced. */
+    boolean isWritten(SegmentId id) {
+        return index.listSegments(id.number(), id.number() + 1).contains(id)
+                && findPendingSegment(id).isEmpty();
+    }
+
     /** Returns the segments that have a file, readable or not. */
     List<SegmentId> listFileIds() {
         return Stream.concat(index.listSegments(0, Long.MAX_VALUE).stream(), unreadableIds.stream())

@@ -9,6 +9,7 @@ import dev.koru.ingest.proto.SegmentRows;
 import dev.koru.ingest.segment.OpenSegment;
 import dev.koru.ingest.segment.SegmentId;
 import dev.koru.ingest.segment.SegmentSink;
+import dev.koru.protocol.FeatureLevels;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -161,7 +162,9 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
         if (!sealed.hasRows()) {
             return;
         }
-        SegmentRows rows = sealed.captureRows();
+        SegmentRows rows = sealed.captureRows().toBuilder()
+                .setIndexed(FeatureLevels.supportsIndexedSegments(state.featureLevel))
+                .build();
         long segmentNumber = state.catalog.nextSegmentNumber();
         state.catalog = state.catalog.withSegment(rows, position.generation(), state.clockMillis);
         segments.addSegment(state.catalog.findSegment(segmentNumber).orElseThrow(), rows);

@@ -27,6 +27,7 @@ class ArchiveReaderTest {
             ReportQuery.newBuilder().setLimit(2).addRobotNames("robot-1").build();
 
     private final SimulatedDisk archive = new SimulatedDisk(new SplittableRandom(8));
+    private final DiskObjectStore store = new DiskObjectStore(() -> archive.getRoot(), "a");
 
     @Test
     void pagesMatchesOfAllPartitions() throws IOException {
@@ -34,7 +35,7 @@ class ArchiveReaderTest {
         archiveSegment("partition-1");
         List<List<StoredReport>> pages = new ArrayList<>();
 
-        ArchiveReader.readReports(archive.getRoot(), QUERY, pages::add);
+        ArchiveReader.readReports(store, QUERY, pages::add);
 
         assertThat(pages).allMatch(page -> page.size() <= 2);
         assertThat(pages.stream().flatMap(List::stream).map(StoredReport::getRobotName))
@@ -44,13 +45,13 @@ class ArchiveReaderTest {
 
     @Test
     void failsOnEmptyArchiveAndNamesCorruptFile() throws IOException {
-        assertThatThrownBy(() -> ArchiveReader.readReports(archive.getRoot(), QUERY, page -> {}))
+        assertThatThrownBy(() -> ArchiveReader.readReports(store, QUERY, page -> {}))
                 .hasMessageContaining("no partition-N directory");
 
         archiveSegment("partition-0");
         archive.corruptFile(path -> true);
 
-        assertThatThrownBy(() -> ArchiveReader.readReports(archive.getRoot(), QUERY, page -> {}))
+        assertThatThrownBy(() -> ArchiveReader.readReports(store, QUERY, page -> {}))
                 .hasMessageContaining("0000000000.segment");
     }
 
@@ -64,8 +65,7 @@ class ArchiveReaderTest {
                 .withSegment(rows, generation, 0)
                 .findSegment(0)
                 .orElseThrow();
-        new SegmentFiles(() -> archive.getRoot(), partitionName, "a")
-                .writeSegment(id, SegmentEncoder.encodeSegment(rows));
+        new SegmentArchive(store, partitionName).writeSegment(id, SegmentEncoder.encodeSegment(rows));
         return rows.getRowCount();
     }
 
@@ -75,7 +75,7 @@ class ArchiveReaderTest {
         int rowCount = archiveSegment("partition-0", 2, 400);
         List<StoredReport> reports = new ArrayList<>();
 
-        ArchiveReader.readReports(archive.getRoot(), QUERY, reports::addAll);
+        ArchiveReader.readReports(store, QUERY, reports::addAll);
 
         assertThat(reports)
                 .extracting(StoredReport::getSequence)
@@ -152,7 +152,7 @@ class ArchiveReaderTest {
                 new EncodedBlock(sequence, 1, 0, ReportCodec.encode(List.of(report), MetricNames.EMPTY)),
                 arrivalMillis,
                 false);
-        new SegmentFiles(() -> archive.getRoot(), partitionName, "a")
+        new SegmentArchive(store, partitionName)
                 .writeSegment(
                         new SegmentId(number, generation, 0, "label-h0-g" + generation),
                         SegmentEncoder.encodeSegment(segment.captureRows()));
@@ -161,7 +161,7 @@ class ArchiveReaderTest {
     private List<Long> readSequences(long fromEpochMillis, long toEpochMillis) throws IOException {
         List<StoredReport> reports = new ArrayList<>();
         ArchiveReader.readReports(
-                archive.getRoot(),
+                store,
                 QUERY.toBuilder()
                         .setFromEpochMillis(fromEpochMillis)
                         .setToEpochMillis(toEpochMillis)

@@ -118,7 +118,7 @@ class SegmentEncoderTest {
     }
 
     /** One report per robot and second, with random jitter in the arrival time, the age and the interval. */
-    private static SegmentRows createJitteredRows(int robotCount, int sizeBytes, int valueCount) {
+    static SegmentRows createJitteredRows(int robotCount, int sizeBytes, int valueCount) {
         SplittableRandom random = new SplittableRandom(5);
         MetricNames names =
                 MetricNames.EMPTY.withNamesOf(TestFleet.createReport(1).withReadings(drawValues(valueCount, random)));

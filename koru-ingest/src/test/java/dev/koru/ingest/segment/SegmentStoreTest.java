@@ -9,10 +9,12 @@ import dev.koru.protocol.wire.StoredReport;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.LocalDisk;
+import dev.koru.runtime.ObjectStore;
 import dev.koru.testkit.SimulatedDisk;
 import dev.koru.testkit.SimulatedMachine;
 import dev.koru.testkit.Simulation;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,11 +38,12 @@ class SegmentStoreTest {
     private final Environment environment = machine.start();
     private final BlockingWorker worker =
             new BlockingWorker(environment.createWorker("disk"), environment.createEventLoop("partition"));
-    private final SegmentFiles files = new SegmentFiles(() -> environment.getDisk(), "partition-0", "a");
+    private final SegmentFiles files = new SegmentFiles(environment.getDisk(), "partition-0");
     private CompletableFuture<Optional<byte[]>> peerCopy = CompletableFuture.completedFuture(Optional.empty());
     private final SegmentStore store = new SegmentStore(files, worker, 0, id -> peerCopy);
     private final SimulatedDisk archiveDisk = new SimulatedDisk(simulation.getRandom());
-    private final SegmentFiles archive = new SegmentFiles(() -> archiveDisk.getRoot(), "partition-0", "a");
+    private final SegmentArchive archive =
+            new SegmentArchive(new DiskObjectStore(() -> archiveDisk.getRoot(), "a"), "partition-0");
 
     @Test
     void storesPeerCopyInsteadOfEncoding() throws IOException {
@@ -81,7 +84,7 @@ class SegmentStoreTest {
         assertThat(store.capturePendingWrites().call()).isEmpty();
         machine.losePower();
 
-        assertThat(new SegmentFiles(() -> machine.getDisk().getRoot(), "partition-0", "a").readSegment(id))
+        assertThat(new SegmentFiles(machine.getDisk().getRoot(), "partition-0").readSegment(id))
                 .isEqualTo(SegmentEncoder.encodeSegment(ROWS));
     }
 
@@ -101,7 +104,7 @@ class SegmentStoreTest {
         runSeconds(2, () -> store.runMaintenance(expired -> expired));
 
         assertThat(store.getStorageProblem()).isEmpty();
-        assertThat(files.listAllSegments()).containsExactly(id);
+        assertThat(listLocalSegments()).containsExactly(id);
     }
 
     @Test
@@ -114,11 +117,11 @@ class SegmentStoreTest {
 
         archiveDisk.setFreeBytes(0);
         runSeconds(40, maintenance);
-        assertThat(files.listAllSegments()).containsExactly(expired, retained);
+        assertThat(listLocalSegments()).containsExactly(expired, retained);
 
         archiveDisk.setFreeBytes(1 << 20);
         runSeconds(40, maintenance);
-        assertThat(files.listAllSegments()).containsExactly(retained);
+        assertThat(listLocalSegments()).containsExactly(retained);
         assertThat(archive.listAllSegments()).containsExactly(expired, retained);
         assertThat(archive.readSegment(expired)).isEqualTo(SegmentEncoder.encodeSegment(ROWS));
     }
@@ -168,19 +171,19 @@ class SegmentStoreTest {
         directory.rename(ids.get(1).getFileName(), "unreadable");
         directory.replaceFile(ids.get(1).getFileName(), new byte[1]);
         runSeconds(40, maintenance);
-        assertThat(files.listAllSegments()).containsExactly(ids.get(1), ids.get(2));
+        assertThat(listLocalSegments()).containsExactly(ids.get(1), ids.get(2));
         directory.rename("unreadable", ids.get(1).getFileName());
         assertThat(archive.listAllSegments()).containsExactly(ids.get(0), ids.get(2));
         runSeconds(40, maintenance);
 
         assertThat(archive.listAllSegments()).isEqualTo(ids);
-        assertThat(files.listAllSegments()).containsExactly(ids.get(2));
+        assertThat(listLocalSegments()).containsExactly(ids.get(2));
     }
 
     @Test
     void listsTheOtherFilesIfOneCannotBeOpened(@TempDir Path directory) throws IOException {
         List<SegmentId> ids = Stream.of(0, 0).map(this::sealSegment).toList();
-        SegmentFiles localFiles = new SegmentFiles(() -> LocalDisk.open(directory), "partition-0", "a");
+        SegmentFiles localFiles = new SegmentFiles(LocalDisk.open(directory), "partition-0");
         Files.createDirectories(directory.resolve("partition-0/" + ids.get(0)));
         localFiles.writeSegment(ids.get(1), SegmentEncoder.encodeSegment(ROWS));
         SegmentStore restarted = new SegmentStore(localFiles, worker, 0, id -> peerCopy);
@@ -203,7 +206,7 @@ class SegmentStoreTest {
                 store.getCatalog().withoutPeriodsBefore(Duration.ofHours(1).toMillis()));
         runSeconds(40, maintenance);
 
-        assertThat(files.listAllSegments()).isEmpty();
+        assertThat(listLocalSegments()).isEmpty();
         assertThat(archive.listAllSegments()).containsExactly(id);
     }
 
@@ -217,7 +220,7 @@ class SegmentStoreTest {
         expireFirstHour();
         runSeconds(40, maintenance);
 
-        assertThat(files.listAllSegments()).isEmpty();
+        assertThat(listLocalSegments()).isEmpty();
         assertThat(archive.readSegment(id)).isEqualTo(SegmentEncoder.encodeSegment(ROWS));
     }
 
@@ -232,7 +235,7 @@ class SegmentStoreTest {
         expireFirstHour();
         runSeconds(40, maintenance);
 
-        assertThat(files.listAllSegments()).containsExactly(id);
+        assertThat(listLocalSegments()).containsExactly(id);
     }
 
     /** A forced recovery commits entries of the survivor that the lost majority may have replaced. */
@@ -246,14 +249,39 @@ class SegmentStoreTest {
 
         List<StoredReport> reports = new ArrayList<>();
         ArchiveReader.readReports(
-                archiveDisk.getRoot(), ReportQuery.newBuilder().setLimit(100).build(), reports::addAll);
+                archive.store(), ReportQuery.newBuilder().setLimit(100).build(), reports::addAll);
         assertThat(reports).hasSize(ROWS.getRowCount());
         assertThat(archive.readSegment(id)).isEqualTo(otherFile);
 
         expireFirstHour();
         runSeconds(40, maintenance);
-        assertThat(files.listAllSegments()).isEmpty();
+        assertThat(listLocalSegments()).isEmpty();
         assertThat(archive.listAllSegments()).hasSize(2);
+    }
+
+    @Test
+    void doesNotReplaceAnArchivedSegmentThatTheStoreFailsToServe() throws IOException {
+        SegmentId id = sealSegment(0);
+        byte[] otherFile = SegmentEncoder.encodeSegment(SegmentEncoderTest.createJitteredRows(3, 100));
+        archive.writeSegment(id, otherFile);
+        ObjectStore failingStore = (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (proxy, method, arguments) -> {
+                    if (method.getName().equals("readRange")) {
+                        throw new IOException("503 Slow Down");
+                    }
+                    return method.invoke(archive.store(), arguments);
+                });
+        SegmentArchiver archiver = new SegmentArchiver(store, new SegmentArchive(failingStore, "partition-0"), worker);
+        expireFirstHour();
+
+        runSeconds(50, () -> {
+            store.runMaintenance(archiver::confirmArchived);
+            archiver.archiveSegments();
+        });
+
+        assertThat(archiver.getProblem()).isEqualTo("503 Slow Down");
+        assertThat(archive.readSegment(id)).isEqualTo(otherFile);
+        assertThat(listLocalSegments()).containsExactly(id);
     }
 
     /** A recovery from an empty disk restarts the numbers and the log clock. */
@@ -270,7 +298,7 @@ class SegmentStoreTest {
                 store.getCatalog().withoutPeriodsBefore(Duration.ofHours(2).toMillis()));
         runSeconds(5, () -> store.runMaintenance(expired -> expired));
 
-        assertThat(files.listAllSegments()).containsExactlyInAnyOrder(formerId, ids.get(2));
+        assertThat(listLocalSegments()).containsExactlyInAnyOrder(formerId, ids.get(2));
     }
 
     @Test
@@ -298,12 +326,12 @@ class SegmentStoreTest {
         store.setCatalog(
                 store.getCatalog().withoutPeriodsBefore(Duration.ofHours(1).toMillis()));
         runSeconds(40, maintenance);
-        assertThat(files.listAllSegments()).containsExactly(id);
+        assertThat(listLocalSegments()).containsExactly(id);
 
         archive.writeSegment(id, SegmentEncoder.encodeSegment(ROWS));
         runSeconds(40, maintenance);
 
-        assertThat(files.listAllSegments()).isEmpty();
+        assertThat(listLocalSegments()).isEmpty();
     }
 
     @Test
@@ -319,6 +347,10 @@ class SegmentStoreTest {
         runSeconds(12, () -> store.runMaintenance(expired -> expired));
 
         assertThat(store.getCoverage(1).missingSegments()).isEmpty();
+    }
+
+    private List<SegmentId> listLocalSegments() throws IOException {
+        return new SegmentArchive(new DiskObjectStore(environment::getDisk, "a"), "partition-0").listAllSegments();
     }
 
     private void expireFirstHour() {

@@ -9,7 +9,7 @@ import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.encoding.Compression;
 import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionEntry;
-import dev.koru.ingest.segment.SegmentSummer;
+import dev.koru.ingest.segment.CohortResolver;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.report.SummaryBatchWriter;
@@ -20,12 +20,10 @@ import dev.koru.protocol.wire.IncidentKeyQuery;
 import dev.koru.protocol.wire.IncidentPosting;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RobotStatus;
-import dev.koru.protocol.wire.StoredReportPage;
 import dev.koru.protocol.wire.Summary;
 import dev.koru.protocol.wire.WorstRobots;
 import dev.koru.protocol.wire.WorstRobotsQuery;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -236,11 +234,11 @@ class MovedRobotTest {
         partition.configure(2, "tote");
         partition.restartFromSnapshot();
 
-        SegmentSummer summer = new SegmentSummer(
-                partition.getRobots().captureCohortResolver(FleetTable.getDefaultInstance()), List.of());
-        partition.readReports().forEach(summer::addReport);
+        CohortResolver cohorts = partition.getRobots().captureCohortResolver(FleetTable.getDefaultInstance());
 
-        assertThat(summer.listSums()).extracting(StoredReportPage.Sum::getTask).containsExactly("pick");
+        assertThat(partition.readReports())
+                .extracting(report -> cohorts.addCohort(report).getTask())
+                .containsExactly("pick");
     }
 
     @ParameterizedTest

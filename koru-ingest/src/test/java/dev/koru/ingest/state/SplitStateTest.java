@@ -9,7 +9,6 @@ import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.encoding.Compression;
 import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionEntry;
-import dev.koru.ingest.segment.SegmentSummer;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.FleetTable;
@@ -184,10 +183,10 @@ class SplitStateTest {
     }
 
     private static List<String> sumReports(TestPartition partition, FleetTable fleet) throws IOException {
-        SegmentSummer summer = new SegmentSummer(partition.getRobots().captureCohortResolver(fleet), List.of());
-        partition.readReports().forEach(summer::addReport);
-        return summer.listSums().stream()
-                .map(sum -> String.join("/", sum.getSiteName(), sum.getHardwareRevision(), sum.getTask()))
+        return partition.readReports().stream()
+                .map(partition.getRobots().captureCohortResolver(fleet)::addCohort)
+                .map(report -> String.join("/", report.getSiteName(), report.getHardwareRevision(), report.getTask()))
+                .distinct()
                 .toList();
     }
 

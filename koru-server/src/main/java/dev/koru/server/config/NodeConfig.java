@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The content of {@code node.yaml}. Relative paths are resolved against the directory of that file.
  *
  * @param bindHost the address to listen on; by default the node's advertised host
- * @param archiveDirectory where report segments are copied before retention deletes them
+ * @param archiveDirectory the directory or {@code s3://BUCKET/PREFIX} to which report segments are copied before retention deletes them
  * @param knownCluster the nodes to contact until the controllers have published the current ones
  * @param addressOverrides addresses to dial instead of the advertised ones
  * @param bootstrap present on the initial nodes of a cluster

@@ -10,6 +10,7 @@ import dev.koru.consensus.LogOptions;
 import dev.koru.controller.Controller;
 import dev.koru.count.FleetCounts;
 import dev.koru.ingest.IngestOptions;
+import dev.koru.ingest.segment.DiskObjectStore;
 import dev.koru.protocol.Components;
 import dev.koru.protocol.wire.NodeKeys;
 import dev.koru.runtime.Disk;
@@ -134,7 +135,7 @@ final class VirtualNode {
 
     /** Gives the node an archive from its next start. */
     void setArchive(Disk archive) {
-        ingestOptions = INGEST_OPTIONS.withArchive(() -> archive);
+        ingestOptions = INGEST_OPTIONS.withArchive(new DiskObjectStore(() -> archive, machine.getName()));
     }
 
     /** From now on, a halt that an I/O error causes is expected. */
