@@ -42,6 +42,12 @@ public final class GrossHarmConfirmation {
     /** Leaves time for the old model's working time to arrive, without which its rate would be overstated. */
     private static final long MIN_REFUTATION_MILLIS = 2000;
 
+    /**
+     * An event on the old model arrives at once. A robot without one seems to work on the candidate until its next summary, and during an
+     * outage of its partition until its gateway's next gauges.
+     */
+    private static final double MAX_GAUGE_LAG_SECONDS = 3;
+
     // The two hypotheses about the old model's rate, as shares of the rate that raised the alarm.
     private static final double CONTINUED_SHARE = 0.5;
     private static final double ENDED_SHARE = 1.0 / 6;
@@ -145,10 +151,11 @@ public final class GrossHarmConfirmation {
                 && context.earlyEvidence.affectsAlarm(startMillis)
                 && findSurge().isEmpty();
         for (Finding finding : listUnrefutedFindings()) {
-            double continuedEvidence = computeContinuedEvidence(finding, listReadableCohorts(finding, decision));
-            if (continuedEvidence <= (timedOut ? 0 : -MIN_EVIDENCE)) {
+            int[] cohorts = listReadableCohorts(finding, decision);
+            if (computeContinuedEvidence(finding, cohorts) <= (timedOut ? 0 : -MIN_EVIDENCE)) {
                 confirmed.add(finding);
-            } else if (refutable && continuedEvidence >= MIN_EVIDENCE) {
+            } else if (refutable
+                    && computeEvidence(finding, cohorts, startMillis, MAX_GAUGE_LAG_SECONDS) >= MIN_EVIDENCE) {
                 refutedFindings.add(finding);
             }
         }
@@ -230,7 +237,7 @@ public final class GrossHarmConfirmation {
         long sinceMillis = hasTimedOut() ? context.getTimeMillis() - FINAL_WINDOW_MILLIS : startMillis;
         return findSurge()
                 .map(surge -> computeRawEvidence(finding, surge, cohorts))
-                .orElseGet(() -> computeEvidence(finding, cohorts, sinceMillis));
+                .orElseGet(() -> computeEvidence(finding, cohorts, sinceMillis, 0));
     }
 
     /** Returns whether this replica has lost its leadership before the verdict. */
@@ -306,8 +313,11 @@ public final class GrossHarmConfirmation {
         return probe;
     }
 
-    /** Returns the log likelihood ratio of a rise that continues on the old model since {@code sinceMillis}, to one that has ended. */
-    private double computeEvidence(Finding finding, int[] cohorts, long sinceMillis) {
+    /**
+     * Returns the log likelihood ratio of a rise that continues on the old model since {@code sinceMillis}, to one that has ended. Up to
+     * {@code lagSeconds} of each robot's working time on the candidate count for the old model.
+     */
+    private double computeEvidence(Finding finding, int[] cohorts, long sinceMillis, double lagSeconds) {
         BitSet members = new BitSet();
         Arrays.stream(cohorts).forEach(members::set);
         int[] count = new int[1];
@@ -322,7 +332,10 @@ public final class GrossHarmConfirmation {
         double expectedCount = finding.expectedCount()
                 * Arrays.stream(cohorts)
                         .mapToDouble(cohort -> context.offsets.getRate(finding.metric(), cohort)
-                                * interval.getModelSeconds(cohort, false))
+                                * (interval.getModelSeconds(cohort, false)
+                                        + Math.min(
+                                                interval.getModelSeconds(cohort, true),
+                                                lagSeconds * context.observations.getWorkingCount(cohort))))
                         .sum();
         double ratio = context.getTimeMillis() - startMillis < UNSATURATED_MILLIS
                 ? Math.max(MIN_RATIO, finding.getRatio())

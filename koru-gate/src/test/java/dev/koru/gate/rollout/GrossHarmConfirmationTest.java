@@ -9,6 +9,7 @@ import dev.koru.count.FleetCounts;
 import dev.koru.gate.state.Conditions;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
+import java.util.SplittableRandom;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
@@ -28,6 +29,29 @@ class GrossHarmConfirmationTest {
     GrossHarmConfirmationTest() {
         fleet.importHistory(age -> 1);
         fleet.startWatch(createSpec());
+    }
+
+    /** For three seconds, the gate learns of a robot's switch only from its events, as it can during an outage of the partitions. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void rollsBackAlthoughEventsOnTheOldModelPrecedeItsWorkingTime(long seed) {
+        SimulatedFleet busyFleet = new SimulatedFleet(7, seed);
+        busyFleet.hourlyTakeoverCount = 30;
+        busyFleet.switchSeconds = 0;
+        busyFleet.importHistory(age -> 1);
+        busyFleet.startWatch(SimulatedFleet.createSpec());
+        SplittableRandom random = new SplittableRandom(seed);
+
+        busyFleet.setBehavior(robot -> {
+            robot.takeoverFactor = robot.onCandidate ? 18 : 1;
+            if (!robot.onCandidate && robot.secondsSinceAssignment <= 3) {
+                robot.reporting = random.nextDouble() < 30.0 / 3600;
+                robot.takeoverFactor = 3600;
+            }
+        });
+
+        assertThat(busyFleet.awaitRollback(Duration.ofSeconds(30)).getEvidence().getRule())
+                .isEqualTo(Evidence.Rule.RULE_GROSS_HARM);
     }
 
     @ParameterizedTest
