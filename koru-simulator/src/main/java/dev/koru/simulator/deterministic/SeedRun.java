@@ -289,7 +289,11 @@ public final class SeedRun {
         }
         requirements.ifPresent(VirtualRequirements::stopRequiring);
         Map<VirtualOperator, VirtualModel> models = new LinkedHashMap<>();
-        // A bad model of one component must not run beside the good ones of the others.
+        // A bad model of one component must not run beside the good ones of the others, which the gate would rightly
+        // probe.
+        if (!otherComponents.isEmpty()) {
+            fleet.endHarm();
+        }
         operators.stream()
                 .skip(1)
                 .forEach(each -> retryCommand(
