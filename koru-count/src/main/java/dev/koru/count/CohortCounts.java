@@ -1,5 +1,6 @@
 package dev.koru.count;
 
+import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.count.proto.CountUpdate;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -220,6 +221,18 @@ public final class CohortCounts {
     long prefetchReferences() {
         return (models.length == 0 ? 0 : models[models.length - 1].modelId)
                 + (subscriptions.length == 0 ? 0 : subscriptions[0].index());
+    }
+
+    long prefetchModels() {
+        return (long) models.length + sums.getOffset();
+    }
+
+    long prefetchWork() {
+        long sum = (long) (sums.getNumerator(BuiltInMetrics.WORKING_SHARE) + sums.getNumerator(BuiltInMetrics.THROUGHPUT));
+        for (int index = Math.max(0, models.length - 2); index < models.length; index++) {
+            sum += models[index].modelId + (long) models[index].getWorkingSeconds();
+        }
+        return sum;
     }
 
     ModelCounts reserveModel(long modelId) {

@@ -327,13 +327,30 @@ public final class PartitionCounter {
         return activations;
     }
 
-    /** Loads the state that {@link #addSummary} reads into the CPU cache. The result has no meaning. */
-    public long touchRobot(int robotId) {
-        TrackedRobot robot = events.findRobot(robotId);
-        return robot == null
-                ? 0
-                : robot.cohort.counts.getModel(robot.getModelId()).version
-                        + (long) robot.cohort.counts.getSums().getNumerator(BuiltInMetrics.WORKING_SHARE);
+    /**
+     * Loads the state that {@link #addSummary} reads into the CPU cache. Each loop follows one more reference, so that the cache misses
+     * of different robots overlap. The result has no meaning.
+     */
+    public long prefetchRobots(int[] robotIds) {
+        TrackedRobot[] robots = new TrackedRobot[robotIds.length];
+        int count = 0;
+        for (int robotId : robotIds) {
+            TrackedRobot robot = events.findRobot(robotId);
+            if (robot != null) {
+                robots[count++] = robot;
+            }
+        }
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += robots[index].prefetchState();
+        }
+        for (int index = 0; index < count; index++) {
+            sum += robots[index].cohort.counts.prefetchModels();
+        }
+        for (int index = 0; index < count; index++) {
+            sum += robots[index].cohort.counts.prefetchWork();
+        }
+        return sum;
     }
 
     /** See {@link EventCounter#captureHistory}. */

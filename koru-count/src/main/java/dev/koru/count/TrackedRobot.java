@@ -184,6 +184,10 @@ final class TrackedRobot {
         return 2 * metricId < floodMillis.length && nowMillis <= floodMillis[2 * metricId + 1];
     }
 
+    long prefetchState() {
+        return id + lastSummaryMillis + timeoutMillis + activationWorkingMillis + modelId + activity.ordinal();
+    }
+
     long prefetchEvents() {
         return eventMillis[eventMillis.length - 1] + lastCrashMillis;
     }

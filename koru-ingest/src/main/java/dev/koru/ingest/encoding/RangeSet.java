@@ -23,6 +23,12 @@ public final class RangeSet {
         return set;
     }
 
+    public RangeSet createCopy() {
+        RangeSet copy = new RangeSet();
+        copy.bounds = bounds.clone();
+        return copy;
+    }
+
     public void addRange(long first, long last) {
         int start = findRangeEndingFrom(first - 1);
         int end = start;

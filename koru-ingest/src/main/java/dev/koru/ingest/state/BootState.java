@@ -37,6 +37,17 @@ final class BootState {
         status = snapshot.hasStatus() ? snapshot.getStatus() : null;
     }
 
+    BootState(BootState original) {
+        id = original.id;
+        storedSequences = original.storedSequences.createCopy();
+        scoredSequences = original.scoredSequences.createCopy();
+        summarySequence = original.summarySequence;
+        firstSeenMillis = original.firstSeenMillis;
+        lastSeenMillis = original.lastSeenMillis;
+        lastContactSequence = original.lastContactSequence;
+        status = original.status;
+    }
+
     RobotSnapshot.Boot toSnapshot() {
         RobotSnapshot.Boot.Builder snapshot = RobotSnapshot.Boot.newBuilder()
                 .setId(id)

@@ -58,7 +58,9 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
     EvidenceRecorder(PartitionState state, List<MetricNames> nameLists) {
         counter = state.counter;
         this.state = state;
-        targets = state.components.listAll().stream().map(Target::new).toArray(Target[]::new);
+        List<ComponentCounters.Component> components = state.components.listAll();
+        targets = new Target[components.size()];
+        Arrays.setAll(targets, index -> new Target(components.get(index)));
         handlesByNames = resolveNames(nameLists, counter::findHandle);
         incidentMetricIdsByNames =
                 resolveNames(nameLists, name -> state.incidentMetricIds.getOrDefault(name, NO_METRIC));
@@ -301,8 +303,14 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
     }
 
     private static int[][] resolveNames(List<MetricNames> nameLists, ToIntFunction<String> resolver) {
-        return nameLists.stream()
-                .map(names -> names.names().stream().mapToInt(resolver).toArray())
-                .toArray(int[][]::new);
+        int[][] results = new int[nameLists.size()][];
+        for (int listIndex = 0; listIndex < results.length; listIndex++) {
+            List<String> names = nameLists.get(listIndex).names();
+            results[listIndex] = new int[names.size()];
+            for (int index = 0; index < names.size(); index++) {
+                results[listIndex][index] = resolver.applyAsInt(names.get(index));
+            }
+        }
+        return results;
     }
 }

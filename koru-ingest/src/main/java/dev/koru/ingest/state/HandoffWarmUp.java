@@ -125,6 +125,5 @@ public final class HandoffWarmUp {
         new EntryParser()
                 .parseChange(entry.setFeatureLevel(FeatureLevels.MAX_SUPPORTED).build())
                 .applyTo(state);
-        state.robots.refreshAllSnapshots();
     }
 }

@@ -12,7 +12,6 @@ import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.ingest.proto.PartitionSnapshot;
-import dev.koru.ingest.proto.RobotSnapshot;
 import dev.koru.ingest.proto.UnwrittenSegment;
 import dev.koru.ingest.segment.BlockingWorker;
 import dev.koru.ingest.segment.CohortResolver;
@@ -136,7 +135,7 @@ final class PartitionState {
                 RobotRows.readFrom(messages, snapshot.getRobotCount(), snapshot.getFeatureLevel()));
         Arrays.setAll(state.totals, snapshot::getTotals);
         for (int index = 0; index < snapshot.getRobotCount(); index++) {
-            state.robots.restoreRobot(RobotSnapshot.parseFrom(messages.readByteArray()));
+            state.robots.restoreRobot(messages.readByteArray());
         }
         state.indexInventory(
                 state.configuration.getInventory(), state.createDepartureTime().build());
@@ -174,7 +173,7 @@ final class PartitionState {
             PartitionSnapshot.Builder builder,
             Consumer<PartitionSnapshot.Builder> totalsWriter,
             BlockingWorker.Task<List<UnwrittenSegment>> pendingWrites) {
-        List<byte[]> robotSnapshots = robots.captureRobots();
+        List<CapturedRobot> robotSnapshots = robots.captureRobots();
         RobotRows rows = robots.rows.copyRows(robotSnapshots.size());
         builder.setFeatureLevel(featureLevel)
                 .setClockMillis(clockMillis)
@@ -198,8 +197,8 @@ final class PartitionState {
             CodedOutputStream messages = CodedOutputStream.newInstance(output, 64 * 1024);
             messages.writeMessageNoTag(header.build());
             rows.writeTo(messages, header.getFeatureLevel());
-            for (byte[] robot : robotSnapshots) {
-                messages.writeByteArrayNoTag(robot);
+            for (CapturedRobot robot : robotSnapshots) {
+                messages.writeByteArrayNoTag(robot.getBytes());
             }
             incidents.writeTo(messages);
             messages.flush();

@@ -75,7 +75,6 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
         if (state.openSegment.isFull(entry.getSealThresholdBytes())) {
             sealSegment(true);
         }
-        state.robots.refreshSnapshots(state.clockMillis);
         listener.onStateChanged();
         return result;
     }

@@ -19,12 +19,11 @@ import dev.koru.protocol.wire.Attribution;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportCounts;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies one report batch: stores and counts the reports whose sequence numbers are new, and flags the late ones. */
@@ -51,7 +50,7 @@ final class ReportApplier {
 
     private final int[] componentNumbers;
     private final EvidenceRecorder recorder;
-    private final ReadingSummer readings;
+    private @Nullable ReadingSummer readings;
 
     /** By model index. */
     private final List<CriticalEventFilter> criticalFilters;
@@ -62,22 +61,30 @@ final class ReportApplier {
         attributions = EvidenceRecorder.listAttributions(batch.getAttributionsMap(), batch.getModelIdsCount());
         metricNames = rows.metricNames();
         recorder = new EvidenceRecorder(state, metricNames);
-        namesNumbers =
-                metricNames.stream().mapToInt(state.openSegment::getNamesNumber).toArray();
-        otherModels =
-                Arrays.stream(attributions).map(ReportApplier::listOtherModels).toArray(ComponentModelIds[]::new);
-        componentNumbers = Arrays.stream(otherModels)
-                .mapToInt(state.openSegment::getComponentsNumber)
-                .toArray();
-        readings = new ReadingSummer(state.metricTotals, metricNames, state.epochMillis);
-        criticalFilters = IntStream.range(0, attributions.length)
-                .mapToObj(index -> new CriticalEventFilter(state, batch.getModelIds(index), attributions[index]))
-                .toList();
+        namesNumbers = new int[metricNames.size()];
+        for (int index = 0; index < namesNumbers.length; index++) {
+            namesNumbers[index] = state.openSegment.getNamesNumber(metricNames.get(index));
+        }
+        otherModels = new ComponentModelIds[attributions.length];
+        componentNumbers = new int[attributions.length];
+        criticalFilters = new ArrayList<>(attributions.length);
+        for (int index = 0; index < attributions.length; index++) {
+            otherModels[index] = listOtherModels(attributions[index]);
+            componentNumbers[index] = state.openSegment.getComponentsNumber(otherModels[index]);
+            criticalFilters.add(new CriticalEventFilter(state, batch.getModelIds(index), attributions[index]));
+        }
         robotRows = state.robots.rows;
         reports = rows.payload();
         columns = rows.columns();
         slots = state.useSlots(envelope, columns.getRowCount(), row -> columns.getInt(row, ReportColumn.ROBOT_ID));
         batchAgeMillis = Integer.toUnsignedLong(envelope.getAgeMillis());
+    }
+
+    private ReadingSummer getReadingSummer() {
+        if (readings == null) {
+            readings = new ReadingSummer(state.metricTotals, metricNames, state.epochMillis);
+        }
+        return readings;
     }
 
     private static ComponentModelIds listOtherModels(Attribution attribution) {
@@ -422,7 +429,7 @@ final class ReportApplier {
     private void sumReadings(int row, EncodedBlock block) {
         int namesIndex = columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX);
         if (namesIndex != 0) {
-            readings.sumReadings(slots[row], namesIndex, block);
+            getReadingSummer().sumReadings(slots[row], namesIndex, block);
         }
     }
 

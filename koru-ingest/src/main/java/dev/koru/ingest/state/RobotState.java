@@ -479,6 +479,24 @@ final class RobotState {
         return totals;
     }
 
+    /** Returns a copy of what {@link #createSnapshot} reads. Any thread may call that method of it, and no other. */
+    RobotState copyStoredState() {
+        RobotState copy = new RobotState(name, rows, features);
+        copy.archive = archive;
+        copy.timeline = timeline;
+        copy.componentTimelines = componentTimelines.isEmpty() ? Map.of() : new TreeMap<>(componentTimelines);
+        copy.hasOtherSites = hasOtherSites;
+        copy.departures = departures;
+        copy.earlierSiteTotals = earlierSiteTotals;
+        copy.formerPeriods = formerPeriods;
+        copy.adoptedBootIds = adoptedBootIds;
+        copy.countedSiteName = countedSiteName;
+        for (BootState boot : boots) {
+            copy.boots.add(new BootState(boot));
+        }
+        return copy;
+    }
+
     RobotSnapshot createSnapshot() {
         RobotSnapshot.Builder snapshot = RobotSnapshot.newBuilder()
                 .setName(name)

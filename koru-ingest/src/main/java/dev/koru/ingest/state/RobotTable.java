@@ -1,5 +1,6 @@
 package dev.koru.ingest.state;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.ingest.migration.PartitionFeature;
 import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.ingest.proto.RobotSnapshot;
@@ -22,22 +23,18 @@ import org.jspecify.annotations.Nullable;
 final class RobotTable {
 
     private static final int MAX_ADOPTED_BOOT_COUNT = 8;
-    private static final int REFRESHES_PER_MILLISECOND = 8;
-    private static final long MAX_REFRESH_BURST_MILLIS = 100;
-    private static final byte[] NO_BYTES = {};
 
     final RobotRows rows;
 
     private final Predicate<PartitionFeature> features;
     private final Map<String, RobotState> robotsByName = new HashMap<>();
     private final List<RobotState> robotsBySlot = new ArrayList<>();
+    private final List<CapturedRobot> capturesBySlot = new ArrayList<>();
 
-    /** Serialized, because a collection would copy about 20 objects for each robot that a rollout has changed. */
-    private final List<byte[]> snapshotsBySlot = new ArrayList<>();
-
+    // The robots that have changed since their capture, and since slotsWithOtherSites was updated.
     private final BitSet changedSlots = new BitSet();
-    private int lastRefreshedSlot;
-    private long refreshMillis;
+    private final BitSet unindexedSlots = new BitSet();
+
     private @Nullable RobotState[] robotsById = {};
     private int[] slotsById = {};
     private long lastDepartureEpochMillis = Long.MIN_VALUE;
@@ -58,13 +55,14 @@ final class RobotTable {
     }
 
     /** Adds the robot of the next slot, whose row is already restored. */
-    void restoreRobot(RobotSnapshot saved) {
+    void restoreRobot(byte[] bytes) throws InvalidProtocolBufferException {
+        RobotSnapshot saved = RobotSnapshot.parseFrom(bytes);
         RobotState robot = findOrAddRobot(saved.getName());
         allocateSlot(robot);
         robot.restoreSnapshot(saved);
         refreshActivationLogFlag(robot);
         robot.adoptedBootIds.forEach(bootId -> robotsByAdoptedBoot.put(bootId, robot));
-        storeSnapshot(robot.slot, saved);
+        capturesBySlot.add(new CapturedRobot(bytes));
         changedSlots.clear(robot.slot);
     }
 
@@ -72,8 +70,8 @@ final class RobotTable {
         robotsBySlot.add(robot);
         robot.slot = robotsBySlot.size();
         rows.reserveRow(robot.slot);
-        snapshotsBySlot.add(NO_BYTES);
         changedSlots.set(robot.slot);
+        unindexedSlots.set(robot.slot);
     }
 
     /** {@code departureTime} has the times for the robots that have moved. */
@@ -165,7 +163,8 @@ final class RobotTable {
         if (robotsByAdoptedBoot.containsKey(bootId)) {
             return Optional.of(robotsByAdoptedBoot.get(bootId));
         }
-        refreshAllSnapshots();
+        unindexedSlots.stream().forEach(slot -> slotsWithOtherSites.set(slot, getRobot(slot).hasOtherSites));
+        unindexedSlots.clear();
         return Stream.concat(
                         siteCohortIds.stream().flatMap(cohortId -> groups.listRobots(cohortId).stream()),
                         slotsWithOtherSites.stream().mapToObj(this::getRobot))
@@ -234,6 +233,7 @@ final class RobotTable {
 
     RobotState getRobotForChange(int slot) {
         changedSlots.set(slot);
+        unindexedSlots.set(slot);
         groups.markChanged(getRobot(slot));
         return getRobot(slot);
     }
@@ -256,34 +256,17 @@ final class RobotTable {
         return identifiedRobots;
     }
 
-    /**
-     * Runs after each entry, so that a capture does not stall for all robots that a rollout has changed. The rate is limited,
-     * because a backlog changes each robot many times a second.
-     */
-    void refreshSnapshots(long clockMillis) {
-        long robotCount = Math.min(clockMillis - refreshMillis, MAX_REFRESH_BURST_MILLIS) * REFRESHES_PER_MILLISECOND;
-        refreshMillis = clockMillis;
-        for (; robotCount > 0 && !changedSlots.isEmpty(); robotCount--) {
-            int nextSlot = changedSlots.nextSetBit(lastRefreshedSlot + 1);
-            lastRefreshedSlot = nextSlot < 0 ? changedSlots.nextSetBit(0) : nextSlot;
-            storeSnapshot(lastRefreshedSlot, getRobot(lastRefreshedSlot).createSnapshot());
-            changedSlots.clear(lastRefreshedSlot);
+    /** Returns the present state of each slot. */
+    List<CapturedRobot> captureRobots() {
+        for (int slot = changedSlots.nextSetBit(0); slot >= 0; slot = changedSlots.nextSetBit(slot + 1)) {
+            CapturedRobot captured = new CapturedRobot(getRobot(slot));
+            if (slot > capturesBySlot.size()) {
+                capturesBySlot.add(captured);
+            } else {
+                capturesBySlot.set(slot - 1, captured);
+            }
         }
-    }
-
-    void refreshAllSnapshots() {
-        changedSlots.stream().forEach(slot -> storeSnapshot(slot, getRobot(slot).createSnapshot()));
         changedSlots.clear();
-    }
-
-    /** Returns a serialized {@link RobotSnapshot} for each slot. */
-    List<byte[]> captureRobots() {
-        refreshAllSnapshots();
-        return new ArrayList<>(snapshotsBySlot);
-    }
-
-    private void storeSnapshot(int slot, RobotSnapshot snapshot) {
-        snapshotsBySlot.set(slot - 1, snapshot.toByteArray());
-        slotsWithOtherSites.set(slot, snapshot.getHasOtherSites());
+        return new ArrayList<>(capturesBySlot);
     }
 }

@@ -88,11 +88,13 @@ final class SummaryApplier {
     /** As in {@link ReportApplier}, the cache misses of this loop overlap. */
     private void prefetchRobots() {
         long checksum = 0;
+        int[] robotIds = new int[slots.length];
         for (int row = 0; row < slots.length; row++) {
-            if (slots[row] != RobotRows.NO_SLOT) {
-                checksum += robotRows.touchSummaryFields(slots[row])
-                        + state.counter.touchRobot(columns.getInt(row, SummaryColumn.ROBOT_ID));
-            }
+            robotIds[row] = columns.getInt(row, SummaryColumn.ROBOT_ID);
+            checksum += robotRows.touchSummaryFields(slots[row]);
+        }
+        for (ComponentCounters.Component component : state.components.listAll()) {
+            checksum += component.counter().prefetchRobots(robotIds);
         }
         state.prefetchChecksum = checksum;
     }

@@ -654,7 +654,7 @@ class ModelTimelineTest {
         return RobotSnapshot.parseFrom(PartitionState.readSnapshot(new ByteArrayInputStream(partition.writeSnapshot()))
                 .robots
                 .captureRobots()
-                .get(0));
+                .get(0).getBytes());
     }
 
     @Test

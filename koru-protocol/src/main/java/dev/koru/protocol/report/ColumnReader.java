@@ -79,10 +79,24 @@ public final class ColumnReader<C extends Enum<C>> {
         }
     }
 
+    private boolean isZero(int sizeBytes) {
+        for (int offset = 0; offset < sizeBytes; offset += Long.BYTES) {
+            if ((long) WORDS.get(words, offset) != 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private void unpackColumn(PackedColumns.Column column, long[] values) {
         column.getWords().copyTo(words, 0);
         long minimum = column.getMinimum();
         int bitWidth = column.getBitWidth();
+        if (isZero(column.getWords().size())) {
+            // Most columns are constant, such as the counts of rare events.
+            Arrays.fill(values, 0, rowCount, minimum);
+            return;
+        }
         long mask = -1L >>> (Long.SIZE - bitWidth);
         long bitOffset = 0;
         for (int row = 0; row < rowCount; row++, bitOffset += bitWidth) {
