@@ -27,6 +27,9 @@ final class PartitionLink {
     /** Keeps the 99th percentile of the summaries' delay under 250 ms. */
     private static final long MAX_ALIGNED_INTERVAL_MILLIS = 160;
 
+    /** With the double period, a batch has about 20 rows after 160 ms, and costs more than they do. See journal/ingest-cpu.md. */
+    private static final long DOUBLE_PERIOD_INTERVAL_MILLIS = 320;
+
     /** The gate does not wait for raw reports, so a gateway sends them less often. */
     private static final long BULK_INTERVAL_MILLIS_PER_PARTITION = 30;
 
@@ -66,6 +69,7 @@ final class PartitionLink {
     private long nextBulkFlushMillis = Long.MIN_VALUE;
     private volatile int gatewayCount;
     private volatile int partitionCount;
+    private volatile boolean periodDoubled;
     private volatile long responseMillis = Long.MIN_VALUE;
     private volatile long healthySinceMillis;
     private volatile long healthyUntilMillis = Long.MIN_VALUE;
@@ -100,7 +104,8 @@ final class PartitionLink {
     }
 
     /** Starts the link. After a split, sends the waiting items at once, because the partition will soon refuse those of its former sites. */
-    void setClusterSize(int gatewayCount, int partitionCount) {
+    void setClusterSize(int gatewayCount, int partitionCount, boolean periodDoubled) {
+        this.periodDoubled = periodDoubled;
         this.gatewayCount = gatewayCount;
         if (partitionCount != this.partitionCount) {
             this.partitionCount = partitionCount;
@@ -160,6 +165,9 @@ final class PartitionLink {
     }
 
     private long getFlushIntervalMillis() {
+        if (periodDoubled && isAligned()) {
+            return DOUBLE_PERIOD_INTERVAL_MILLIS;
+        }
         return Math.max(
                 MAX_FLUSH_INTERVAL_MILLIS,
                 Math.min(MAX_ALIGNED_INTERVAL_MILLIS, ALIGNED_INTERVAL_MILLIS_PER_PARTITION * partitionCount));

@@ -29,7 +29,7 @@ final class PartitionLinks {
         return links.stream().allMatch(link -> link.isHealthy(nowMillis));
     }
 
-    void applyTopology(Topology topology, long generation) {
+    void applyTopology(Topology topology, long generation, boolean periodDoubled) {
         for (int id = links.size(); id < topology.getPartitionsCount(); id++) {
             PartitionLink link = factory.apply(id);
             if (topology.getPartitions(id).hasParentId()) {
@@ -42,6 +42,6 @@ final class PartitionLinks {
                 .count();
         links.forEach(link -> link.setGeneration(generation));
         partitionCount = topology.getPartitionsCount();
-        links.forEach(link -> link.setClusterSize(gatewayCount, partitionCount));
+        links.forEach(link -> link.setClusterSize(gatewayCount, partitionCount, periodDoubled));
     }
 }

@@ -1,5 +1,8 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.report.RobotLimits;
+import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.wire.ClusterSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -44,6 +47,28 @@ class PartitionLinkTest {
         assertThat(robot.getAcknowledgements())
                 .flatMap(Acknowledgement::getRangesList)
                 .hasSize(20);
+    }
+
+    @Test
+    void sendsHalfAsManyWithTheDoublePeriod() {
+        fixture.publishUpdate(ViewUpdate.newBuilder()
+                .setSettings(ClusterSettings.newBuilder().setFeatureLevel(FeatureLevels.SEVENTH))
+                .setFleet(FleetTable.newBuilder()
+                        .addSites(FleetTable.Site.getDefaultInstance())
+                        .addAllCohorts(Collections.nCopies(2, FleetTable.Cohort.getDefaultInstance()))
+                        .addAllRobotNames(IntStream.range(0, RobotLimits.ACKNOWLEDGEMENT_DELAY_ROBOT_COUNT)
+                                .mapToObj(index -> "robot-" + index)
+                                .toList())
+                        .addAllRobotCohortIds(Collections.nCopies(RobotLimits.ACKNOWLEDGEMENT_DELAY_ROBOT_COUNT, 1))));
+        fixture.publishPartitionCount(16);
+        fixture.runForMillis(1000);
+        fixture.ingestRequests.clear();
+
+        fixture.runForMillis(2000);
+
+        assertThat(fixture.ingestRequests)
+                .filteredOn(IngestRequest::hasSummaryBatch)
+                .hasSizeBetween(16 * 6, 16 * 7);
     }
 
     /** The backlog is about 10 MB. Three times the storm of 42,000 robots is 4 MB/s, without named metrics. */

@@ -1,5 +1,6 @@
 package dev.koru.ingest.replica;
 
+import dev.koru.protocol.report.RobotLimits;
 import dev.koru.consensus.LogPosition;
 import dev.koru.consensus.LogStatus;
 import dev.koru.consensus.ReplicatedLog;
@@ -17,9 +18,6 @@ import java.util.function.Function;
 /** A partition's replicated log together with its clock and its applied state. */
 final class PartitionLog {
     private static final long MAX_IDLE_MILLIS = 500;
-
-    /** From this fleet size, a rollout's first statuses can cause a collection pause that exceeds the shortest election timeout. */
-    private static final int PAUSE_TOLERANT_ROBOT_COUNT = 250_000;
 
     private final ReplicaContext context;
     private final PartitionStateMachine stateMachine;
@@ -120,14 +118,16 @@ final class PartitionLog {
         return stampAndPropose(PartitionEntry.newBuilder().setSealThresholdBytes(0));
     }
 
-    /** A slower failover delays no rollback, because the counters bypass the partition. */
-    void updatePauseTolerance() {
-        context.services()
-                .controllers()
-                .findView()
-                .ifPresent(
-                        view -> group.setPauseTolerance(view.fleet().getRobotNamesCount() >= PAUSE_TOLERANT_ROBOT_COUNT
-                                && FeatureLevels.supportsActivationCounts(view.settings())));
+    /**
+     * In the largest fleets, a rollout's first statuses can cause a collection pause that exceeds the shortest election timeout. Slower
+     * failovers and rounds delay no rollback there, because the counters bypass the partition.
+     */
+    void adaptToFleetSize() {
+        context.services().controllers().findView().ifPresent(view -> {
+            boolean largeFleet = RobotLimits.permitsDoublePeriod(view.fleet().getRobotNamesCount(), view.settings());
+            group.setPauseTolerance(largeFleet);
+            window.setLargeFleet(largeFleet);
+        });
     }
 
     /** Keeps gateway timeouts and retention running while no gateway sends batches. */

@@ -156,7 +156,7 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
         long nowMillis = context.eventLoop().getTimeMillis();
         if (nowMillis >= nextMaintenanceMillis) {
             nextMaintenanceMillis = nowMillis + MAINTENANCE_PERIOD_MILLIS;
-            log.updatePauseTolerance();
+            log.adaptToFleetSize();
             runMaintenance();
         }
     }

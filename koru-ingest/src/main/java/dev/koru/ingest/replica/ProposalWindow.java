@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProposalWindow {
     static final long INTERVAL_MILLIS = 40;
+    static final long LARGE_FLEET_INTERVAL_MILLIS = 80;
     static final long LINGER_MILLIS = 10;
     static final int MAX_HELD_BYTES = BulkWindow.MIN_BYTES / 2;
 
@@ -23,10 +24,16 @@ final class ProposalWindow {
     private @Nullable Cancellable timer;
     private long heldBytes;
     private long nextReleaseMillis;
+    private boolean largeFleet;
 
     ProposalWindow(EventLoop eventLoop) {
         this.eventLoop = eventLoop;
         nextReleaseMillis = eventLoop.getTimeMillis();
+    }
+
+    /** Selects {@link #LARGE_FLEET_INTERVAL_MILLIS}. The batches of many gateways arrive evenly, and would use every round. */
+    void setLargeFleet(boolean largeFleet) {
+        this.largeFleet = largeFleet;
     }
 
     /** Runs {@code proposal} in a later task of the event loop. */
@@ -44,7 +51,7 @@ final class ProposalWindow {
     }
 
     private void releaseProposals() {
-        nextReleaseMillis = eventLoop.getTimeMillis() + INTERVAL_MILLIS;
+        nextReleaseMillis = eventLoop.getTimeMillis() + (largeFleet ? LARGE_FLEET_INTERVAL_MILLIS : INTERVAL_MILLIS);
         while (!heldProposals.isEmpty()) {
             heldProposals.removeFirst().run();
         }

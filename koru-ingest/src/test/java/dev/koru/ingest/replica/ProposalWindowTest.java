@@ -30,6 +30,19 @@ class ProposalWindowTest {
     }
 
     @Test
+    void spacesTheRoundsOfALargeFleetFurther() {
+        window.setLargeFleet(true);
+        submitProposals(1, 2);
+        simulation.runFor(STEP);
+        submitProposals(3);
+
+        simulation.runFor(Duration.ofMillis(ProposalWindow.INTERVAL_MILLIS));
+        assertThat(releasedSizes).containsExactly(1, 2);
+        simulation.runFor(Duration.ofMillis(ProposalWindow.INTERVAL_MILLIS));
+        assertThat(releasedSizes).containsExactly(1, 2, 3);
+    }
+
+    @Test
     void releasesEarlyWhenFull() {
         submitProposals(1, ProposalWindow.MAX_HELD_BYTES, ProposalWindow.MAX_HELD_BYTES, 3);
 
