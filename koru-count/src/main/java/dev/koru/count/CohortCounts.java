@@ -1,7 +1,7 @@
 package dev.koru.count;
 
-import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.count.proto.CountUpdate;
+import dev.koru.protocol.BuiltInMetrics;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -228,7 +228,8 @@ public final class CohortCounts {
     }
 
     long prefetchWork() {
-        long sum = (long) (sums.getNumerator(BuiltInMetrics.WORKING_SHARE) + sums.getNumerator(BuiltInMetrics.THROUGHPUT));
+        long sum =
+                (long) (sums.getNumerator(BuiltInMetrics.WORKING_SHARE) + sums.getNumerator(BuiltInMetrics.THROUGHPUT));
         for (int index = Math.max(0, models.length - 2); index < models.length; index++) {
             sum += models[index].modelId + (long) models[index].getWorkingSeconds();
         }

@@ -113,7 +113,9 @@ public final class Gateway {
     private void publishView(FleetView published) {
         hasView = published.getGeneration() != 0;
         services.counters().applyView(published);
-        services.partitions().applyTopology(context.directory().getTopology(), published.getGeneration(), published.permitsDoublePeriod());
+        services.partitions()
+                .applyTopology(
+                        context.directory().getTopology(), published.getGeneration(), published.permitsDoublePeriod());
         shards.forEach(shard -> shard.getEventLoop().executeUrgently(() -> shard.applyView(published)));
         modelCache.applyView(published);
         confirmer.applyView(published);

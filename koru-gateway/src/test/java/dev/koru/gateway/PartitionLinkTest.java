@@ -1,14 +1,14 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.report.RobotLimits;
-import dev.koru.protocol.FeatureLevels;
-import dev.koru.protocol.wire.ClusterSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.ReportCodec;
+import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Acknowledgement;
+import dev.koru.protocol.wire.ClusterSettings;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.ReportFrame;

@@ -111,7 +111,7 @@ public final class Server {
         if (roles.contains(NodeRole.CONTROLLER) || roles.contains(NodeRole.INGEST)) {
             CompletableFuture.delayedExecutor(
                             WARM_UP_DELAY_SECONDS, TimeUnit.SECONDS, environment.createWorker("gate-warm-up"))
-                    .execute(GateWarmUp::runSmallRollout);
+                    .execute(GateWarmUp::runOneRollback);
         }
     }
 

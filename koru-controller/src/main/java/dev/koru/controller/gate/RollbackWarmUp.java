@@ -35,7 +35,7 @@ final class RollbackWarmUp {
     private final Identity identity;
     private final Executor worker;
     private boolean started;
-    private boolean largeRolloutsStarted;
+    private boolean gateWarmUpStarted;
 
     RollbackWarmUp(NodeContext context) {
         identity = context.credentials().identity();
@@ -44,9 +44,9 @@ final class RollbackWarmUp {
 
     /** Compiles the gate on a worker, once the fleet of {@code state} is large. Call it on the gates' event loop. */
     void observeFleet(ControllerState state) {
-        if (!largeRolloutsStarted && state.getInventory().getTable().getCohortsCount() >= LARGE_COHORT_COUNT) {
-            largeRolloutsStarted = true;
-            worker.execute(GateWarmUp::runLargeRollouts);
+        if (!gateWarmUpStarted && state.getInventory().getTable().getCohortsCount() >= LARGE_COHORT_COUNT) {
+            gateWarmUpStarted = true;
+            worker.execute(GateWarmUp::runManyRollbacks);
         }
     }
 

@@ -13,11 +13,16 @@ import java.util.stream.IntStream;
  * the node, so any thread may run it.
  */
 public final class GateWarmUp {
-    private static final int SMALL_COHORT_COUNT = 400;
-    private static final int LARGE_COHORT_COUNT = 4000;
-    private static final int LARGE_ROLLOUT_COUNT = 6;
+    private static final int COHORT_COUNT = 400;
     private static final int COHORTS_PER_SITE = 8;
     private static final int COHORT_SIZE = 8;
+    private static final int ROBOT_COUNT = COHORT_COUNT * COHORT_SIZE;
+
+    /** The optimizing compiler takes a method with a loop after 600 calls. */
+    private static final int HARMFUL_TICK_COUNT = 1500;
+
+    private static final int TICK_MILLIS = 7;
+    private static final int ROBOT_STRIDE = 101;
     private static final int HARMFUL_STAGE = 2;
     private static final int STAGE_SECONDS = 10;
     private static final int HARMFUL_EVENT_PERIOD_SECONDS = 29;
@@ -25,37 +30,51 @@ public final class GateWarmUp {
     private static final long KNOWN_GOOD_MODEL_ID = 1;
     private static final long CANDIDATE_MODEL_ID = 2;
 
-    private final int robotCount;
-    private final OfflineGate gate;
+    private final OfflineGate gate = new OfflineGate(
+            IntStream.range(0, COHORT_COUNT)
+                    .mapToObj(id -> new GateCohort(id, id / COHORTS_PER_SITE, "r1", "task-" + id % 2, COHORT_SIZE))
+                    .toList(),
+            IntStream.range(0, ROBOT_COUNT)
+                    .map(robotId -> robotId / COHORT_SIZE)
+                    .toArray(),
+            List.of(),
+            0);
     private final List<GateStep.Rollback> rollbacks = new ArrayList<>();
     private int second;
 
-    GateWarmUp(int cohortCount) {
-        robotCount = cohortCount * COHORT_SIZE;
-        gate = new OfflineGate(
-                IntStream.range(0, cohortCount)
-                        .mapToObj(id -> new GateCohort(id, id / COHORTS_PER_SITE, "r1", "task-" + id % 2, COHORT_SIZE))
-                        .toList(),
-                IntStream.range(0, robotCount)
-                        .map(robotId -> robotId / COHORT_SIZE)
-                        .toArray(),
-                List.of(),
-                0);
-    }
-
     /** Loads the classes. */
-    public static void runSmallRollout() {
-        new GateWarmUp(SMALL_COHORT_COUNT).runRollout();
+    public static void runOneRollback() {
+        new GateWarmUp().runRollout();
     }
 
-    /** Takes about 4 s, and compiles the passes over all cohorts that a rollback makes. See journal/gate-thread.md. */
-    public static void runLargeRollouts() {
-        for (int index = 0; index < LARGE_ROLLOUT_COUNT; index++) {
-            new GateWarmUp(LARGE_COHORT_COUNT).runRollout();
+    /** Takes about 2 s, and compiles the passes over all cohorts that a rollback makes. See journal/gate-thread.md. */
+    public static void runManyRollbacks() {
+        new GateWarmUp().repeatRollback();
+    }
+
+    /** Returns the rollbacks of the ticks with harm. None is saved, so the gate raises its alarm again. */
+    List<GateStep.Rollback> repeatRollback() {
+        startHarmfulStage();
+        int[] canaryIds = IntStream.range(0, ROBOT_COUNT)
+                .filter(robotId -> gate.isOnCandidate(robotId / COHORT_SIZE))
+                .toArray();
+        runStage(NORMAL_EVENT_PERIOD_SECONDS);
+        for (int tick = 1; tick <= HARMFUL_TICK_COUNT; tick++) {
+            long nowMillis = second * 1000L + (long) tick * TICK_MILLIS;
+            int robotId = canaryIds[(int) ((long) tick * ROBOT_STRIDE % canaryIds.length)];
+            gate.getSummaries().addSummary(robotId, CANDIDATE_MODEL_ID, nowMillis, 0, 1, 1, 0, 0, 0, 0, 0);
+            gate.peekStep(nowMillis).ifPresent(step -> rollbacks.addAll(step.getRollbacksList()));
         }
+        return rollbacks;
     }
 
     List<GateStep.Rollback> runRollout() {
+        startHarmfulStage();
+        runStage(HARMFUL_EVENT_PERIOD_SECONDS);
+        return rollbacks;
+    }
+
+    private void startHarmfulStage() {
         runStage(NORMAL_EVENT_PERIOD_SECONDS);
         gate.start(GateSpec.newBuilder().setCandidateModelId(CANDIDATE_MODEL_ID).build(), 1);
         for (int stage = 0; stage < HARMFUL_STAGE; stage++) {
@@ -64,18 +83,16 @@ public final class GateWarmUp {
             gate.explain();
             gate.forceAdvance();
         }
-        runStage(HARMFUL_EVENT_PERIOD_SECONDS);
-        return rollbacks;
     }
 
     private void runStage(int canaryEventPeriodSeconds) {
         for (int index = 0; index < STAGE_SECONDS; index++) {
             long nowMillis = ++second * 1000L;
             gate.advanceTime(nowMillis).ifPresent(step -> rollbacks.addAll(step.getRollbacksList()));
-            for (int robotId = 0; robotId < robotCount; robotId++) {
+            for (int robotId = 0; robotId < ROBOT_COUNT; robotId++) {
                 boolean canary = gate.isOnCandidate(robotId / COHORT_SIZE);
                 int periodSeconds = canary ? canaryEventPeriodSeconds : NORMAL_EVENT_PERIOD_SECONDS;
-                int takeoverCount = (second * robotCount + robotId) % periodSeconds == 0 ? 1 : 0;
+                int takeoverCount = (second * ROBOT_COUNT + robotId) % periodSeconds == 0 ? 1 : 0;
                 gate.getSummaries()
                         .addSummary(
                                 robotId,

@@ -204,8 +204,11 @@ public final class Assignments {
     }
 
     public int countRemainingSwitches(int cohort) {
-        return layout.getSpec().getSwitchLimit()
-                - (int) streamRecentSwitches(states[cohort]).count();
+        int count = layout.getSpec().getSwitchLimit();
+        for (long millis : states[cohort].switchMillis) {
+            count -= isRecentSwitch(millis) ? 1 : 0;
+        }
+        return count;
     }
 
     public void addCanary(int cohort) {
@@ -388,8 +391,11 @@ public final class Assignments {
     }
 
     private LongStream streamRecentSwitches(State state) {
-        return Arrays.stream(state.switchMillis)
-                .filter(millis -> observations.getTimeMillis() - millis < SWITCH_WINDOW_MILLIS);
+        return Arrays.stream(state.switchMillis).filter(this::isRecentSwitch);
+    }
+
+    private boolean isRecentSwitch(long millis) {
+        return observations.getTimeMillis() - millis < SWITCH_WINDOW_MILLIS;
     }
 
     private List<State> listRecordStates(int recordNumber) {

@@ -48,9 +48,9 @@ public final class GateTickBenchmark {
 
     public static void main(String[] arguments) {
         List<String> words = List.of(arguments).subList(3, arguments.length);
-        GateWarmUp.runSmallRollout();
+        GateWarmUp.runOneRollback();
         if (!words.contains("cold")) {
-            GateWarmUp.runLargeRollouts();
+            GateWarmUp.runManyRollbacks();
         }
         for (int rolloutNumber = 1; rolloutNumber <= 2; rolloutNumber++) {
             System.out.println("Rollout " + rolloutNumber);

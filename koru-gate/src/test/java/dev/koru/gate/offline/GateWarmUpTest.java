@@ -2,14 +2,19 @@ package dev.koru.gate.offline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 class GateWarmUpTest {
 
-    @ParameterizedTest
-    @ValueSource(ints = {400, 4000})
-    void reachesTheRollbackPath(int cohortCount) {
-        assertThat(new GateWarmUp(cohortCount).runRollout()).anyMatch(rollback -> rollback.getCohortIdsCount() == 0);
+    @Test
+    void reachesTheRollbackPath() {
+        assertThat(new GateWarmUp().runRollout()).anyMatch(rollback -> rollback.getCohortIdsCount() == 0);
+    }
+
+    @Test
+    void repeatsItOftenEnoughForTheOptimizingCompiler() {
+        assertThat(new GateWarmUp().repeatRollback())
+                .filteredOn(rollback -> rollback.getCohortIdsCount() == 0)
+                .hasSizeGreaterThan(600);
     }
 }

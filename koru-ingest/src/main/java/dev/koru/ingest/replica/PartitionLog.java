@@ -1,6 +1,5 @@
 package dev.koru.ingest.replica;
 
-import dev.koru.protocol.report.RobotLimits;
 import dev.koru.consensus.LogPosition;
 import dev.koru.consensus.LogStatus;
 import dev.koru.consensus.ReplicatedLog;
@@ -10,6 +9,7 @@ import dev.koru.ingest.state.EntryParser;
 import dev.koru.ingest.state.PartitionQueries;
 import dev.koru.ingest.state.PartitionStateMachine;
 import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Batch;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;

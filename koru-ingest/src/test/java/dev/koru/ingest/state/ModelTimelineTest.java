@@ -654,7 +654,8 @@ class ModelTimelineTest {
         return RobotSnapshot.parseFrom(PartitionState.readSnapshot(new ByteArrayInputStream(partition.writeSnapshot()))
                 .robots
                 .captureRobots()
-                .get(0).getBytes());
+                .get(0)
+                .getBytes());
     }
 
     @Test
