@@ -105,7 +105,7 @@ final class CohortState {
                 .anyMatch(digest -> !digest.isEmpty() && !earlierDigests.contains(digest));
     }
 
-    /** Returns whether all that differs from {@code earlier} are the models of a rollout that is to come. */
+    /** Returns whether all that differs from {@code earlier} are the models and guards of a rollout that is to come. */
     boolean differsOnlyInNewModels(CohortState earlier) {
         return clearNewModels(saved).equals(clearNewModels(earlier.saved));
     }
@@ -147,6 +147,7 @@ final class CohortState {
                 .clearRolloutId()
                 .clearPrefetch()
                 .clearScheduledPrefetch()
+                .clearLocalGuards()
                 .build();
     }
 

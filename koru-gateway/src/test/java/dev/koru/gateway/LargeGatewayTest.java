@@ -1,5 +1,7 @@
 package dev.koru.gateway;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.koru.protocol.wire.LocalGuard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.protocol.RevertOrders;
@@ -139,9 +141,11 @@ class LargeGatewayTest {
         assertThat(robots).filteredOn(robot -> !robot.connection.isOpen()).hasSize(10);
     }
 
-    @Test
-    void pacesTheDirectivesThatStartADownload() {
-        publishDesiredState(desired -> desired.setPrefetch(NEXT_MODEL));
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void pacesTheDirectivesThatStartADownload(int guardCount) {
+        publishDesiredState(desired -> desired.setPrefetch(NEXT_MODEL)
+                .addAllLocalGuards(Collections.nCopies(guardCount, LocalGuard.getDefaultInstance())));
 
         runWithFrames(2);
         assertThat(countPrefetchingRobots()).isBetween(320L, 2 * (160 + 2 * 80L));
