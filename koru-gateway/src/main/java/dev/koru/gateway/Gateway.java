@@ -25,6 +25,9 @@ import java.util.List;
 public final class Gateway {
     private static final Duration SHARD_BATCH_DELAY = Duration.ofMillis(15);
 
+    /** With the double period, this keeps the number of frames that one wake-up serves. See journal/summary-period.md. */
+    private static final Duration DOUBLE_SHARD_BATCH_DELAY = SHARD_BATCH_DELAY.multipliedBy(2);
+
     private final NodeContext context;
     private final List<Shard> shards = new ArrayList<>();
     private final ControllerClient controllers;
@@ -37,6 +40,7 @@ public final class Gateway {
     private final ModelCache modelCache;
     private final GatewayServices services;
     private volatile boolean hasView;
+    private volatile Duration shardBatchDelay = SHARD_BATCH_DELAY;
 
     private Gateway(NodeContext context, MeterRegistry registry, int shardCount) throws IOException {
         this.context = context;
@@ -67,7 +71,7 @@ public final class Gateway {
                 new GatewayMetrics(registry, sessions));
         for (int index = 0; index < shardCount; index++) {
             shards.add(new Shard(
-                    environment.createBatchingEventLoop("gateway-shard", SHARD_BATCH_DELAY), services, shardCount));
+                    environment.createBatchingEventLoop("gateway-shard", () -> shardBatchDelay), services, shardCount));
         }
     }
 
@@ -112,6 +116,7 @@ public final class Gateway {
 
     private void publishView(FleetView published) {
         hasView = published.getGeneration() != 0;
+        shardBatchDelay = published.permitsDoublePeriod() ? DOUBLE_SHARD_BATCH_DELAY : SHARD_BATCH_DELAY;
         services.counters().applyView(published);
         services.partitions()
                 .applyTopology(

@@ -1,7 +1,5 @@
 package dev.koru.gateway;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.koru.protocol.wire.LocalGuard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.protocol.RevertOrders;
@@ -12,6 +10,7 @@ import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.GrantRequest;
 import dev.koru.protocol.wire.Hello;
+import dev.koru.protocol.wire.LocalGuard;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RevertOrder;
@@ -28,6 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each of the two shards has about 800 canaries of one site, which have all just failed over to this gateway. */
 class LargeGatewayTest {

@@ -28,6 +28,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -95,8 +96,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
-    public EventLoop createBatchingEventLoop(String name, Duration maxDelay) {
-        return addEventLoop(name, () -> new BatchingSelectStrategy(maxDelay.toNanos()));
+    public EventLoop createBatchingEventLoop(String name, Supplier<Duration> maxDelay) {
+        return addEventLoop(name, () -> new BatchingSelectStrategy(maxDelay));
     }
 
     private EventLoop addEventLoop(String name, SelectStrategyFactory selectStrategy) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Every source of nondeterminism of one process. Thread-safe. */
@@ -12,7 +13,7 @@ public interface Environment {
     EventLoop createEventLoop(String name);
 
     /** Creates an event loop for thousands of connections, which delays events by up to {@code maxDelay} to wake up less often. */
-    default EventLoop createBatchingEventLoop(String name, Duration maxDelay) {
+    default EventLoop createBatchingEventLoop(String name, Supplier<Duration> maxDelay) {
         return createEventLoop(name);
     }
 

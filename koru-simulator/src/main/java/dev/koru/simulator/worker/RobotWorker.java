@@ -158,7 +158,7 @@ public final class RobotWorker implements ConnectionListener<CoordinatorMessage>
                 new ConcurrentHashMap<>());
         List<CompletableFuture<RobotShard>> pendingShards = new ArrayList<>();
         for (RobotRange range : workerRange.split(threadCount, fleet.getLayout())) {
-            EventLoop shardLoop = environment.createBatchingEventLoop("robots", SHARD_BATCH_DELAY);
+            EventLoop shardLoop = environment.createBatchingEventLoop("robots", () -> SHARD_BATCH_DELAY);
             CompletableFuture<RobotShard> shard = new CompletableFuture<>();
             shardLoop.execute(() -> shard.complete(new RobotShard(shardLoop, factory, range)));
             pendingShards.add(shard);
