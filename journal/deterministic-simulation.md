@@ -42,3 +42,21 @@ Random search rarely or never finds the fencing mutations, presumably because th
 | `f412afe6` | 700 | 0 | No run of 2,000 seeds has passed on one commit since timelines are checked |
 
 A late change made the agent lose a status update, and no seed noticed: the liveness phase asked the robots which model they ran, not the controllers. It now asks both. With that bug, 9 of 30 seeds fail.
+
+## What later seeds found
+
+A run of 500 seeds from 4600001 at `cb05de8f` was stopped before its end, because 64 threads needed 60 GB. Four had failed, all for bugs of the product. Each passes with its fix alone applied to that commit.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 4600124, 4600322 | A robot had no address in its nearest region, so its first choice could be the farther of its two gateways. One was better as the nearer, and the other as the first choice. It swapped them every second, and no report was acknowledged | The first choice does not win against a nearer gateway |
+| 4600362 | During an outage, a gateway dropped the status of a closed connection after 15 s, but stored its later frames. The partition took those as proof of the status, and dated a switch 26 s late | The status lasts as long as those frames |
+| 4600009 | Two starts of an agent without contact gave one run of "no model", which resumed after the only time that the agent had saved its known-good period | That run resumes at its own evidence |
+
+Three changes were to the checks:
+
+| Check | Change |
+|---|---|
+| `ExactTimelines` | It omits the time before a crash in which the robot's disk failed and no summary was stored, as in seed 30118. That seed passes at `cb05de8f` and before `6a72c838` without this, so only a unit test shows it |
+| `CohortAssignment` | A cohort may stay on the old model if its probe ended in a freeze window. No seed has needed that |
+| The last rollouts of several components | All harm ends before them. A promoted bad model had gone on, and the gate rightly probed the good ones beside it for over 300 s (seeds 41 and 65) |

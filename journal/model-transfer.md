@@ -103,7 +103,7 @@ Scaling a small file's bytes on the link would make the smallest chunk megabytes
 header from which the content follows. The price is about the CPU time of real transfers, so the sum of a scenario's links has to stay within a few Gbit/s.
 
 The seeds with listings, deltas and prefetches found no violation. Their first check failed in 7 of 24, because it awaited a prefetch directly after the faults. Five of those seeds end in a probe, during which a robot
-stages only the watched model. We did not examine the other two, 31 and 191. The check now follows a promotion, where all 24 pass, and the manual says that a prefetch waits.
+stages only the watched model. The schedules have changed since, so the other two, 31 and 191, cannot be replayed. That check was repeated on the same 24 seeds: 18 failed, each with an active rollout or an open probe, and 6 passed. The check now follows a promotion, where all 24 pass, and the manual says that a prefetch waits.
 
 ## Hard links and fingerprints
 

@@ -40,6 +40,21 @@ checked. In the small runs the partition had its leader about 4 s after the cont
 
 The same commit used 3.82 cores with twelve metrics, against 3.40 before, in one run each. Whether the compiler limit causes that was not measured.
 
+## The start of three nodes on four cores
+
+Three nodes with 1,000 robots' state and no robots, on a host with a load of 150. One run each, except for the first row.
+
+| Options | First election, s | All ready, s | CPU seconds per node |
+|---|---|---|---|
+| The launcher's | 5.8, 5.9, 6.2 | 8.2, 7.5, 8.6 | 9.6, 9.8, 10.7 |
+| A class data archive of the 11,000 classes | 4.1 | 5.5 | 7.5 |
+| Five times the optimizing compiler's thresholds | 5.5 | 7.5 | 9.4 |
+| Only the client compiler | 4.5 | 6.0 | 7.0 |
+
+Of the 9.6 s, the compilers have 4.5, the main thread 2.4 and the gate's warm-up 0.6 without its compilation. Only the warm-up was changed: it now waits 6 s, until the robots have connected.
+The archive has 91 MB and takes 15 CPU seconds to write, after each update of Koru or the JDK. Java 17 cannot do that by itself, and a server would have to do it beside its work, or
+in a step of the installation. The higher thresholds would also delay the gate's rarely used code.
+
 ## The partition's share
 
 `limits/restart-all.yaml` with 3,500 robots on four cores, which three servers and the robots saturate. In the first 15 s, the servers' samples were 31% compilers, 20% start-up, 18% handshakes

@@ -18,7 +18,9 @@ measured. The scale omits the events since the onset if the controls have risen 
 **Rises that the debounce drops.** A second model tester saw a rise of x8 on both models at one site drawn at x1.1, and the rate before it at x0.15. The controls had 329 reported events but
 7 counted ones, so they had not "risen". Their raw events now show that too (`FloodEvidenceTest`).
 
-**Open.** The lines use the present baseline, which can follow a rise on both models. Under x300 it was about nine times the earlier one, so the line lay at x34. A fix needs the baseline of the onset.
+**A baseline that followed the rise.** Under x300 on both models, the learner discounted the history, the baseline grew ninefold, and the line lay at x34. `ChartLog` now keeps the rates
+from before such a discount, if the old model had confirmed them, and a chart that begins earlier uses them. The line then lay at x404, because a cohort's first two events pass the distinct filter,
+which made the ratio of reported to counted events 1 instead of 1.33. The baseline's ratio is now its lower bound.
 
 **Ratios.** After the promotion, the controls were a few events of robots that switched late, so an unaffected metric showed x1.53. A probe's controls are no better for the totals of the
 watch: under a sevenfold rise on both models they would have given x0.43, because they cover only the bad time. Those ratios are now against the baseline alone. The ratio since the onset uses the controls
