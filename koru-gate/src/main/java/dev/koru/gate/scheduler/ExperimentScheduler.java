@@ -610,9 +610,6 @@ public final class ExperimentScheduler {
                     probe.state.getHarmTestsBuilder(0).setScope(scope);
                     probeEvidence = describeProbe(probe);
                 }
-
-                // The odds of the overlapping scopes become relative to this verdict.
-                attribution.detector.limitOdds(attribution.detector.getCell(scope, sequential.getSignal()), 0);
             }
             decision.rollBack(scope, probeEvidence);
             ClassEscalation.raiseIfShared(context, scope, probe.getMetric());

@@ -8,8 +8,11 @@ import dev.koru.gate.proto.GateSpec;
 import dev.koru.protocol.wire.GateStep.Notice.Kind;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -70,6 +73,38 @@ class UnhiddenHarmTest {
         fleet.runFor(OBSERVATION);
 
         assertThat(excessCount[0]).isLessThan(MAX_EXCESS_COUNT);
+    }
+
+    /** The class has an event every 2 s. Behind the odds of the reverted cohort, its mean delay would be about 90 s. */
+    @Test
+    void findsARiseInTheClassOfACohortThatARuleHasRolledBack() {
+        double meanSeconds = LongStream.range(0, 9)
+                .map(UnhiddenHarmTest::measureClassCutSeconds)
+                .average()
+                .orElseThrow();
+
+        assertThat(meanSeconds).isLessThan(60);
+    }
+
+    private static long measureClassCutSeconds(long seed) {
+        SimulatedFleet fleet = new SimulatedFleet(6, seed);
+        fleet.hourlyTakeoverCount = 2;
+        fleet.importHistory(age -> 1);
+        fleet.start(createSpec(0.1));
+        fleet.gate.setAdvanceAllowed(false);
+        int canaryId = fleet.listCandidateCohortIds().get(1);
+        fleet.setBehavior(multiplyTakeovers(20, robot -> robot.cohort.id() == canaryId));
+        assertThat(fleet.awaitRollback(Duration.ofHours(2)).getCohortIdsList()).containsExactly(canaryId);
+        fleet.gate.acknowledgeRollbacks();
+        fleet.gate.forceAdvance();
+        fleet.runFor(Duration.ofMinutes(5));
+        IntPredicate hasSameHardware = cohortId -> cohortId % 2 == canaryId % 2;
+        long onsetMillis = fleet.nowMillis;
+
+        fleet.setBehavior(multiplyTakeovers(5, robot -> hasSameHardware.test(robot.cohort.id())));
+        fleet.runUntil(
+                () -> fleet.listCandidateCohortIds().stream().noneMatch(hasSameHardware::test), Duration.ofHours(1));
+        return (fleet.nowMillis - onsetMillis) / 1000;
     }
 
     private static void runPrelude(SimulatedFleet fleet, Prelude prelude) {

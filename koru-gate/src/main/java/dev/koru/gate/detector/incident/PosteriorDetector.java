@@ -520,8 +520,19 @@ public final class PosteriorDetector extends Detector {
             washoutCohorts.set(cohort, context.assignments.isInWashout(cohort));
             exposedCohorts.set(cohort, context.assignments.isOnCandidate(cohort) && !washoutCohorts.get(cohort));
             updateCohort(cohort);
+            if (context.assignments.isRevertedByGate(cohort)) {
+                limitRevertedOdds(cohort);
+                limitRevertedOdds(layout.getSite(cohort));
+            }
         }
         changedCohorts.clear();
+    }
+
+    /** Makes the odds of overlapping scopes relative to the rollback of {@code scope}, whose own would otherwise hide their rises for good. */
+    private void limitRevertedOdds(int scope) {
+        if (context.streamEligible(scope).findAny().isEmpty()) {
+            IntStream.range(0, signalCount).forEach(signal -> limitOdds(getCell(scope, signal), 0));
+        }
     }
 
     private void updateCohort(int cohort) {
