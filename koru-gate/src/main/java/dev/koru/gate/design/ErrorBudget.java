@@ -17,12 +17,18 @@ public final class ErrorBudget {
     /** The rate rule's part of that in the stages in which it runs. */
     private static final double RATE_SHARE = 0.625;
 
+    private static final double STAGE_WEIGHT_EXPONENT = 0.6;
+
     private static final double COUNT_TEST_SHARE = 0.05;
     private static final double DENSE_LOOK_SHARE = 0.05;
     private static final double FIRST_METRIC_SHARE = 0.6;
     private static final double FLEET_SHARE = 0.85;
+
+    /** Most harm to the whole fleet ends in the first stage, which has few canaries of each class. */
+    private static final double LATER_FLEET_SHARE = 0.55;
+
     private static final int MIN_NOMINAL_PROBE_COUNT = 10;
-    private static final int SHORT_SERIES_COUNT = 1;
+    private static final double SITES_PER_EARLY_PROBE = 30;
     private static final double SHORT_SERIES_SHARE = 0.75;
 
     /** The kinds of probe, each with its own share. Ordinals are part of the stored format. */
@@ -59,7 +65,7 @@ public final class ErrorBudget {
         if (layout.isDense(metric)) {
             return budget
                     * DENSE_LOOK_SHARE
-                    * getScopeShare(scope)
+                    * getScopeShare(scope, FLEET_SHARE)
                     / (layout.getSpec().getStagesCount() - 1)
                     / (layout.getMetricCount() - layout.getIncidentMetricCount());
         }
@@ -72,39 +78,46 @@ public final class ErrorBudget {
     }
 
     public double getCountTestLevel(int scope, int metric) {
-        return budget * COUNT_TEST_SHARE * getScopeShare(scope) * getMetricShare(metric);
+        return budget * COUNT_TEST_SHARE * getScopeShare(scope, FLEET_SHARE) * getMetricShare(metric);
     }
 
     /** Returns the level of a tier's {@code number}-th probe, from 1. */
     public double getProbeLevel(ProbeTier tier, int number) {
         boolean local = tier == ProbeTier.COHORT || tier == ProbeTier.SITE;
         // Most bad models are bad from their first hours, so most of the share goes to a short series.
-        double longShare = getSeriesShare(number, Math.max(MIN_NOMINAL_PROBE_COUNT, local ? layout.getSiteCount() : 0));
+        // A large fleet has many local probes in those hours.
+        double siteCount = local ? layout.getSiteCount() : 0;
+        double shortShare = getSeriesShare(number, Math.max(1, siteCount / SITES_PER_EARLY_PROBE));
+        double longShare = getSeriesShare(number, Math.max(MIN_NOMINAL_PROBE_COUNT, siteCount));
         return budget
                 * tier.share
-                * (SHORT_SERIES_SHARE * getSeriesShare(number, SHORT_SERIES_COUNT)
+                * (SHORT_SERIES_SHARE * shortShare
                         + (1 - SHORT_SERIES_SHARE) * longShare);
     }
 
     private double getRateShare(int stageIndex) {
-        return new StageSchedule(layout, stageIndex).hasFewCanaries() ? RATE_SHARE : 0;
+        return new StageSchedule(layout, stageIndex).runsRateRule() ? RATE_SHARE : 0;
     }
 
     private double getStageLevel(int stageIndex, int scope, int metric) {
-        return budget * STAGE_SHARE * getStageShare(stageIndex) * getScopeShare(scope) * getMetricShare(metric);
+        double scopeShare = getScopeShare(scope, stageIndex == 0 || classCount == 0 ? FLEET_SHARE : LATER_FLEET_SHARE);
+        return budget * STAGE_SHARE * getStageShare(stageIndex) * scopeShare * getMetricShare(metric);
     }
 
     /** A narrow stage collects evidence slowly, so a larger share saves more time there. */
     private double getStageShare(int stageIndex) {
         List<GateSpec.Stage> stages =
                 layout.getSpec().getStagesList().subList(0, layout.getSpec().getStagesCount() - 1);
-        return 1
-                / stages.get(stageIndex).getFraction()
-                / stages.stream().mapToDouble(stage -> 1 / stage.getFraction()).sum();
+        return computeStageWeight(stages.get(stageIndex))
+                / stages.stream().mapToDouble(ErrorBudget::computeStageWeight).sum();
     }
 
-    private double getScopeShare(int scope) {
-        return scope == layout.getFleetScope() ? FLEET_SHARE : (1 - FLEET_SHARE) / classCount;
+    private static double computeStageWeight(GateSpec.Stage stage) {
+        return Math.pow(stage.getFraction(), -STAGE_WEIGHT_EXPONENT);
+    }
+
+    private double getScopeShare(int scope, double fleetShare) {
+        return scope == layout.getFleetScope() ? fleetShare : (1 - fleetShare) / classCount;
     }
 
     /** The first metric is takeovers, unless the rollout ignores them. */

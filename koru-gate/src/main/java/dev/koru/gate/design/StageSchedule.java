@@ -80,9 +80,14 @@ public final class StageSchedule {
         return !isLast() && (stageIndex == 0 || getPoolFraction() <= 0.25);
     }
 
-    /** Returns whether the stage has so few canaries that its draw limits the evidence, so that the rate rule runs. */
+    /** Returns whether the stage has so few canaries that its draw limits the evidence. */
     public boolean hasFewCanaries() {
         return !isLast() && getCanaryCount() <= MAX_FEW_CANARY_COUNT;
+    }
+
+    /** After the first stage, the rate rule also runs while the classes have few canaries. */
+    public boolean runsRateRule() {
+        return hasFewCanaries() || (stageIndex > 0 && isNarrow() && getCanaryCount() <= 2 * MAX_FEW_CANARY_COUNT);
     }
 
     /** Returns whether pilot sites fill the stage. It has no draw, and a swap would move the candidate to other sites. */

@@ -158,11 +158,18 @@ public final class AnomalyFilter {
     /** The events of such a scope are from its probe's returns, which the controls do not match. */
     private boolean isMostlyProbed(int scope) {
         return context.streamEligible(scope)
-                        .map(cohort -> context.assignments.isProbed(cohort)
-                                ? 1
-                                : context.assignments.isOnCandidate(cohort) ? -1 : 0)
+                        .map(cohort ->
+                                isInIncidentProbe(cohort) ? 1 : context.assignments.isOnCandidate(cohort) ? -1 : 0)
                         .sum()
                 >= 0;
+    }
+
+    /** The arms of a dense probe are as comparable as those of a stage. */
+    private boolean isInIncidentProbe(int cohort) {
+        return context.assignments.isProbed(cohort)
+                && context.findProbe(cohort)
+                        .filter(DenseProbe.class::isInstance)
+                        .isEmpty();
     }
 
     /** Without its odds, any open probe would explain an anomaly from before a restart. */
@@ -234,7 +241,7 @@ public final class AnomalyFilter {
     private boolean isCompared(int cohort, Finding anomaly) {
         return context.layout.isMember(cohort, anomaly.scope())
                 && context.assignments.isEligible(cohort)
-                && !context.assignments.isProbed(cohort);
+                && !isInIncidentProbe(cohort);
     }
 
     private boolean isSharedByControls(Finding anomaly, Run run) {
@@ -262,7 +269,9 @@ public final class AnomalyFilter {
 
     private long computeDelayMillis(Finding anomaly, Run run) {
         long delayMillis = DELAY_FACTOR * (context.getTimeMillis() - run.startMillis + 1000);
-        if (anomaly.hasOdds() && context.stage.getIndex() > 0 && delayMillis > MAX_ODDS_DELAY_MILLIS) {
+        // In a wide stage, the looks at a class need several times the events of a proof.
+        boolean isWideClass = !context.stage.getSchedule().isNarrow() && anomaly.scope() != context.layout.getFleetScope();
+        if (anomaly.hasOdds() && context.stage.getIndex() > 0 && (delayMillis > MAX_ODDS_DELAY_MILLIS || isWideClass)) {
             return 0;
         }
         Experiment experiment = context.stage.getExperiment();

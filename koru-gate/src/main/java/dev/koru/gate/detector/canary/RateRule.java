@@ -229,7 +229,7 @@ public final class RateRule extends Detector {
 
     private void startStage() {
         stageIndex = context.stage.getIndex();
-        active = context.stage.getSchedule().hasFewCanaries();
+        active = context.stage.getSchedule().runsRateRule();
         tests.clear();
         repeatedTests.clear();
         changedTests.clear();

@@ -41,7 +41,7 @@ public final class CusumDetector extends Detector {
     private static final long MAX_DEFERRAL_MILLIS = 1_200_000;
 
     /** After the promotion, the windows test single cohorts until this long after the start of the last stage. */
-    private static final long COHORT_TEST_MILLIS = 43_200_000;
+    private static final long COHORT_TEST_MILLIS = 172_800_000;
 
     private static final double MAX_IGNORED_WORKING_CHANGE = 0.15;
 
