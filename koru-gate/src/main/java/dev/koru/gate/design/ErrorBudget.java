@@ -89,10 +89,7 @@ public final class ErrorBudget {
         double siteCount = local ? layout.getSiteCount() : 0;
         double shortShare = getSeriesShare(number, Math.max(1, siteCount / SITES_PER_EARLY_PROBE));
         double longShare = getSeriesShare(number, Math.max(MIN_NOMINAL_PROBE_COUNT, siteCount));
-        return budget
-                * tier.share
-                * (SHORT_SERIES_SHARE * shortShare
-                        + (1 - SHORT_SERIES_SHARE) * longShare);
+        return budget * tier.share * (SHORT_SERIES_SHARE * shortShare + (1 - SHORT_SERIES_SHARE) * longShare);
     }
 
     private double getRateShare(int stageIndex) {

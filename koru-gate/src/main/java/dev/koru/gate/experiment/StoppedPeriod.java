@@ -31,6 +31,8 @@ public final class StoppedPeriod {
     private final double changeThreshold;
     private final double changeSeconds;
     private final double timeoutSeconds;
+    private double upperLogRatio = Double.POSITIVE_INFINITY;
+    private double lowerLogRatio = Double.NEGATIVE_INFINITY;
     private int eventCount;
     private double changeScore;
     private double lastEventSeconds;
@@ -73,12 +75,19 @@ public final class StoppedPeriod {
                 timeoutSeconds);
     }
 
-    public double getRate() {
-        return rate;
+    /** Also stops the period when its log likelihood ratio leaves these bounds, as Wald's test does. Must precede the first event. */
+    public StoppedPeriod limitLogRatio(double lower, double upper) {
+        lowerLogRatio = lower;
+        upperLogRatio = upper;
+        return this;
     }
 
-    public double getTimeoutSeconds() {
-        return timeoutSeconds;
+    public double getProbability() {
+        return probability;
+    }
+
+    public double getRate() {
+        return rate;
     }
 
     public int getEventCount() {
@@ -102,7 +111,7 @@ public final class StoppedPeriod {
     }
 
     public boolean hasStopped(double seconds) {
-        return hasStoppedEarly() || seconds > timeoutSeconds;
+        return hasStoppedEarly() || seconds > computeQuietEndSeconds();
     }
 
     /** Returns the log payoff, as if no further event occurred before the timeout. */
@@ -114,7 +123,17 @@ public final class StoppedPeriod {
     private boolean hasStoppedEarly() {
         return flooded
                 || eventCount >= eventLimit
+                || computePoissonLogRatio(lastEventSeconds) >= upperLogRatio
                 || changeScore >= changeThreshold + (lastEventSeconds < changeSeconds ? EARLY_THRESHOLD_INCREASE : 0);
+    }
+
+    /** Returns the time at which the period stops if it has no further event. */
+    private double computeQuietEndSeconds() {
+        return Math.min(timeoutSeconds, (eventCount * Math.log(ratio) - lowerLogRatio) / ((ratio - 1) * rate));
+    }
+
+    private double computePoissonLogRatio(double seconds) {
+        return eventCount * Math.log(ratio) - (ratio - 1) * rate * seconds;
     }
 
     private double computeLogRatio() {
@@ -129,8 +148,8 @@ public final class StoppedPeriod {
         if (flooded) {
             return FLOOD_LOG_RATIO;
         }
-        double seconds = hasStoppedEarly() ? lastEventSeconds : timeoutSeconds;
-        double logRatio = Math.min(MAX_LOG_RATIO, eventCount * Math.log(ratio) - (ratio - 1) * rate * seconds);
+        double seconds = hasStoppedEarly() ? lastEventSeconds : computeQuietEndSeconds();
+        double logRatio = Math.min(MAX_LOG_RATIO, computePoissonLogRatio(seconds));
         return Math.log(UNHARMED_PROBABILITY + (1 - UNHARMED_PROBABILITY) * Math.exp(logRatio));
     }
 }

@@ -270,7 +270,8 @@ public final class AnomalyFilter {
     private long computeDelayMillis(Finding anomaly, Run run) {
         long delayMillis = DELAY_FACTOR * (context.getTimeMillis() - run.startMillis + 1000);
         // In a wide stage, the looks at a class need several times the events of a proof.
-        boolean isWideClass = !context.stage.getSchedule().isNarrow() && anomaly.scope() != context.layout.getFleetScope();
+        boolean isWideClass =
+                !context.stage.getSchedule().isNarrow() && anomaly.scope() != context.layout.getFleetScope();
         if (anomaly.hasOdds() && context.stage.getIndex() > 0 && (delayMillis > MAX_ODDS_DELAY_MILLIS || isWideClass)) {
             return 0;
         }

@@ -11,62 +11,86 @@ import java.util.random.RandomGenerator;
 /**
  * Chooses the cohorts, probabilities and stopping rules of a {@link SequentialProbe}'s next periods. A rare return gives the most
  * evidence per event, and a frequent one the most per hour. The events of a return's washout are pure cost, so quiet cohorts return
- * most often. No choice affects the test's level.
+ * most often. No choice affects the test's level. The constants are from a search on a model of proofs (journal/withdraw-first.md).
  */
 final class PeriodPlanner {
     /** More cohorts add little evidence per event, and each period that ends costs a saved step. */
-    private static final int MAX_COHORT_COUNT = 96;
+    private static final int MAX_COHORT_COUNT = 256;
 
     /** Nearly half of these return in each round, for hours. */
     private static final int MAX_BUILD_UP_COHORT_COUNT = 48;
 
-    /** The counted events per second on the candidate that the returns of a harmed scope aim for. */
-    private static final double TARGET_EVENT_RATE = 0.04;
+    /**
+     * The trade-off between the events and the duration of a proof.
+     *
+     * @param minProbability the least mean probability, unless fewer returns can complete the proof
+     * @param eventRate the events per second on the candidate that the returns aim for, at the start of a proof
+     * @param washoutExponent how strongly the returns avoid cohorts that have many events in a washout
+     */
+    private record Pace(double minProbability, double maxProbability, double eventRate, double washoutExponent) {}
 
-    private static final double MAX_PROBABILITY = 0.25;
+    private static final Pace ECONOMICAL_PACE = new Pace(0.085, 0.14, 0.066, 3.5);
+    private static final Pace URGENT_PACE = new Pace(0.2, 0.3, 0.16, 2);
 
-    /** TARGET_EVENT_RATE alone would allow a wide scope many minutes without a return. */
-    private static final double MIN_MEAN_PROBABILITY = 1 / 12.0;
+    // Operators await the verdict of a proof from this ratio, from this many excess events in a cohort's washout, or if
+    // it is pooled in a fleet of this many cohorts.
+    private static final double URGENT_RATIO = 7.5;
+    private static final double URGENT_WASHOUT_COST = 3.5;
+    private static final int URGENT_COHORT_COUNT = 500;
 
-    // From this ratio, operators await the verdict, and a few returns give it, so they are this much more frequent.
-    private static final double URGENT_RATIO = 8;
-    private static final double URGENT_SPEEDUP = 1.6;
+    /** The event rate of a {@link Pace} is for this missing log e-value, and follows its square root. */
+    private static final double NOMINAL_LOG_E_VALUE = 8;
 
-    /** The scope has a return at least this often on average, unless that needs more than MAX_PROBABILITY. */
-    private static final double MAX_RETURN_INTERVAL_SECONDS = 500;
+    /** About the most that one return adds to the log e-value. In busy cohorts, the event rate alone would allow too few. */
+    private static final double MAX_RETURN_LOG_PAYOFF = 3;
 
     /** Harm may multiply each cohort's rate or add to it. The expected excess follows the rate to this power. */
     private static final double EXCESS_EXPONENT = 0.5;
 
-    // A scope that would have fewer than QUIET_EVENT_COUNT harmed events in QUIET_SECONDS raises that up to this.
-    private static final double MAX_QUIET_PROBABILITY = 0.4;
-    private static final double QUIET_EVENT_COUNT = 15;
-    private static final double QUIET_SECONDS = 10_800;
+    // A quiet scope has a long proof. The sum of its events and its duration is least with a probability that follows
+    // the inverse square root of its harmed events per second, and would be 1 at UNIT_EVENT_RATE.
+    private static final double UNIT_EVENT_RATE = 5e-4;
+    private static final double MAX_QUIET_PROBABILITY = 0.38;
 
     // Once the returns have this log likelihood ratio against harm, further ones cost little and end the probe sooner.
-    private static final double DOUBT_LOG_RATIO = -0.3;
-    private static final double DOUBT_PROBABILITY = 0.5;
-    private static final double DOUBT_SPEEDUP = 6;
+    private static final double DOUBT_LOG_RATIO = -0.35;
+    private static final double DOUBT_PROBABILITY = 0.45;
+    private static final double DOUBT_SPEEDUP = 2;
 
     private static final double MAX_OVERDUE_PROBABILITY = 0.4;
     private static final double OVERDUE_RETURN_COUNT = 1.5;
     private static final double MIN_RATIO = 2;
-    private static final double TYPICAL_PROBABILITY = 0.15;
 
-    /** A return's two switches count as this many excess events. */
-    private static final double SWITCH_COST = 0.1;
+    // A period stops when its log likelihood ratio reaches a bound of either sign. That is wider after a costly
+    // washout,
+    // and for a coin that is less likely than NOMINAL_PROBABILITY, which can pay more.
+    private static final double MIN_BOUND = 1;
+    private static final double MAX_BOUND = 3;
+    private static final double NOMINAL_PROBABILITY = 0.2;
+    private static final double BOUND_PER_LOG_PROBABILITY = 0.25;
+    private static final double LOWER_BOUND_FACTOR = 1.25;
 
-    /** A period bets on the estimated ratio to this power, because an overestimate costs more than an underestimate. */
-    private static final double BET_EXPONENT = 0.85;
+    /** Both bounds grow by the returns' log likelihood ratio against harm, up to this, so that a clear needs few switches. */
+    private static final double MAX_DOUBT_WIDENING = 1.8;
 
     private static final int MAX_EVENT_LIMIT = 6;
+
+    /** A shorter period could end before its last robot has left the washout. */
     private static final double MIN_TIMEOUT_SECONDS = 5;
+
     private static final double MAX_TIMEOUT_SECONDS = 3600;
+
+    /** A period times out after this many times the duration of a harmed return. */
+    private static final double TIMEOUT_FACTOR = 2.7;
+
+    /** It also does when the returns together should have completed the proof, but not before this. */
+    private static final double MIN_ROUND_SECONDS = 220;
 
     /** Fewer cohorts cannot spare their switches by taking turns, so their periods grow by one event per SWITCHES_PER_EVENT. */
     private static final int MIN_ALTERNATING_COHORT_COUNT = 4;
 
     private static final int SWITCHES_PER_EVENT = 16;
+    private static final double BOUND_PER_EXTRA_EVENT = 0.5;
 
     // A flood shows within seconds of any return, so few and rare returns prove it.
     private static final double FLOOD_RATIO = 30;
@@ -85,16 +109,17 @@ final class PeriodPlanner {
     private final IntToDoubleFunction rates;
     private final IntToDoubleFunction harmWeights;
     private final boolean floods;
-    private final boolean doubtsHarm;
+    private final double doubtWidening;
     private final long buildUpMillis;
     private final double ratio;
+    private final Pace pace;
     private final double washoutSeconds;
     private final int[] cohorts;
     private final boolean alternates;
     private final double meanRobotRate;
     private final double weightScale;
-    private final double minWeightScale;
     private final double maxProbability;
+    private final double roundSeconds;
 
     /**
      * @param drawable the cohorts that may return to the candidate
@@ -111,11 +136,13 @@ final class PeriodPlanner {
         context = probe.context;
         this.rates = rates;
         floods = probe.testsFlood();
-        doubtsHarm = probe.computeReturnLogRatio() < DOUBT_LOG_RATIO;
+        boolean doubtsHarm = probe.computeReturnLogRatio() < DOUBT_LOG_RATIO;
+        doubtWidening = Math.min(MAX_DOUBT_WIDENING, Math.max(0, -probe.computeReturnLogRatio()));
         buildUpMillis = probe.state.getSequential().getBuildUpMillis();
-        ratio = floods ? FLOOD_RATIO : Math.min(FLOOD_RATIO, probe.estimateRatio());
+        ratio = floods ? FLOOD_RATIO : Math.min(FLOOD_RATIO, probe.estimateBetRatio());
         washoutSeconds = (double) CohortPeriod.getWashoutMillis(context) / 1000;
         alternates = drawable.length >= MIN_ALTERNATING_COHORT_COUNT;
+        pace = isUrgent(probe, drawable) ? URGENT_PACE : ECONOMICAL_PACE;
         meanRobotRate = Arrays.stream(drawable).mapToDouble(rates).sum()
                 / Math.max(
                         1,
@@ -129,37 +156,38 @@ final class PeriodPlanner {
                 .limit(MAX_COHORT_COUNT)
                 .mapToInt(Integer::intValue)
                 .toArray();
+        double missingLogEValue = Math.max(1, -Math.log(probe.state.getLevel()) - probe.getLogEValue());
         weightScale = (doubtsHarm ? DOUBT_SPEEDUP : 1)
-                * TARGET_EVENT_RATE
-                / (ratio
-                                * Arrays.stream(cohorts)
-                                        .mapToDouble(cohort -> computeWeight(cohort)
-                                                * rates.applyAsDouble(cohort)
-                                                / (1 + computeWashoutCost(cohort) / computeEventLimit(cohort)))
-                                        .sum()
-                        + 1e-12);
-        minWeightScale = Math.max(
-                (ratio >= URGENT_RATIO ? URGENT_SPEEDUP : 1)
-                        * MIN_MEAN_PROBABILITY
-                        / Arrays.stream(cohorts)
-                                .mapToDouble(this::computeWeight)
+                * Math.max(
+                        pace.eventRate()
+                                * Math.sqrt(missingLogEValue / NOMINAL_LOG_E_VALUE)
+                                / sumHarmedRates(this::computeWeight),
+                        Math.min(pace.minProbability() * cohorts.length, 1 + missingLogEValue / MAX_RETURN_LOG_PAYOFF)
+                                / Arrays.stream(cohorts)
+                                        .mapToDouble(this::computeWeight)
+                                        .sum());
+        double quietProbability = Math.sqrt(UNIT_EVENT_RATE / sumHarmedRates(cohort -> 1));
+        maxProbability = doubtsHarm
+                ? DOUBT_PROBABILITY
+                : Math.max(pace.maxProbability(), Math.min(MAX_QUIET_PROBABILITY, quietProbability));
+        roundSeconds = Math.max(
+                MIN_ROUND_SECONDS,
+                missingLogEValue / (computeLogRatioPerEvent(ratio) * sumHarmedRates(this::computeProbability)));
+    }
+
+    private boolean isUrgent(SequentialProbe probe, int[] drawable) {
+        boolean delaysLargeFleet = context.layout.isPooled(probe.state.getScope())
+                && context.layout.getCohortCount() >= URGENT_COHORT_COUNT;
+        // Most probes of a few cohorts are needless, and only a return can clear them.
+        boolean mayClear = !alternates && !probe.favorsHarm();
+        return delaysLargeFleet
+                || mayClear
+                || probe.estimateRatio() >= URGENT_RATIO
+                || Arrays.stream(drawable)
+                                .mapToDouble(this::computeWashoutCost)
                                 .average()
-                                .orElse(1),
-                1
-                        / (MAX_RETURN_INTERVAL_SECONDS
-                                        * Arrays.stream(cohorts)
-                                                .mapToDouble(cohort -> computeWeight(cohort)
-                                                        / (washoutSeconds
-                                                                + computeTimeoutSeconds(
-                                                                        cohort,
-                                                                        computeEventLimit(cohort),
-                                                                        rates.applyAsDouble(cohort))))
-                                                .sum()
-                                + 1e-12));
-        double harmedRate = ratio * Arrays.stream(cohorts).mapToDouble(rates).sum();
-        maxProbability = Math.max(
-                MAX_PROBABILITY,
-                Math.min(MAX_QUIET_PROBABILITY, QUIET_EVENT_COUNT / (QUIET_SECONDS * harmedRate + 1e-12)));
+                                .orElse(0)
+                        >= URGENT_WASHOUT_COST;
     }
 
     int[] getCohorts() {
@@ -170,7 +198,7 @@ final class PeriodPlanner {
         return openPeriodCount < (buildUpMillis > 0 ? MAX_BUILD_UP_COHORT_COUNT : MAX_COHORT_COUNT);
     }
 
-    /** A return that is overdue becomes likelier, which bounds the wait. {@code missedProbability} is the mean number of returns in the draws since the latest. */
+    /** A return that is overdue becomes likelier, which bounds the wait. {@code missedProbability} is the mean number of returns in the periods that have ended since the latest. */
     double computeProbability(int cohort, double missedProbability) {
         double probability = computeProbability(cohort);
         return Math.max(
@@ -181,14 +209,9 @@ final class PeriodPlanner {
         if (buildUpMillis > 0) {
             return BUILD_UP_PROBABILITY;
         }
-        if (floods) {
-            return Math.min(MAX_FLOOD_PROBABILITY, FLOOD_RETURN_COUNT / cohorts.length);
-        }
-        return Math.max(
-                Math.min(maxProbability, minWeightScale * computeWeight(cohort)),
-                Math.min(
-                        doubtsHarm ? DOUBT_PROBABILITY : maxProbability / Math.sqrt(computeEventLimit(cohort)),
-                        weightScale * computeWeight(cohort)));
+        return floods
+                ? Math.min(MAX_FLOOD_PROBABILITY, FLOOD_RETURN_COUNT / cohorts.length)
+                : Math.min(maxProbability, weightScale * computeWeight(cohort));
     }
 
     /** {@code rate} is that of the events that the period counts. */
@@ -201,27 +224,48 @@ final class PeriodPlanner {
                     BUILD_UP_FACTOR * (double) buildUpMillis / 1000
                             + Math.min(2 * MAX_TIMEOUT_SECONDS, BUILD_UP_EVENT_COUNT / rate));
         }
+        double betRatio = computeRatio(cohort);
+        double excessRate = (betRatio - 1) * rate;
+        if (floods) {
+            return StoppedPeriod.ofEventLimit(
+                    probability,
+                    rate,
+                    Math.max(ratio, 1.5 / (FLOOD_TIMEOUT_SECONDS * rate)),
+                    1,
+                    Math.max(MIN_TIMEOUT_SECONDS, Math.min(FLOOD_TIMEOUT_SECONDS, 1.5 / excessRate)));
+        }
         int usedSwitchCount =
                 context.layout.getSpec().getSwitchLimit() - context.assignments.countRemainingSwitches(cohort);
-        int eventLimit =
-                computeEventLimit(cohort, probability) + (alternates ? 0 : usedSwitchCount / SWITCHES_PER_EVENT);
-
+        int extraEventCount = alternates ? 0 : usedSwitchCount / SWITCHES_PER_EVENT;
+        double bound = Math.min(MAX_BOUND, MIN_BOUND + computeWashoutCost(cohort))
+                + BOUND_PER_LOG_PROBABILITY * Math.log(NOMINAL_PROBABILITY / probability)
+                + BOUND_PER_EXTRA_EVENT * extraEventCount;
+        double timeoutSeconds = Math.min(
+                Math.min(MAX_TIMEOUT_SECONDS, roundSeconds),
+                TIMEOUT_FACTOR * ((bound + doubtWidening) / computeLogRatioPerEvent(betRatio) + 0.5) / excessRate);
         return StoppedPeriod.ofEventLimit(
-                probability,
-                rate,
-                floods
-                        ? Math.max(ratio, 1.5 / (FLOOD_TIMEOUT_SECONDS * rate))
-                        : Math.pow(computeRatio(cohort), BET_EXPONENT),
-                eventLimit,
-                computeTimeoutSeconds(cohort, eventLimit, rate));
+                        probability,
+                        rate,
+                        betRatio,
+                        MAX_EVENT_LIMIT + extraEventCount,
+                        Math.max(MIN_TIMEOUT_SECONDS, timeoutSeconds))
+                .limitLogRatio(
+                        -Math.max(LOWER_BOUND_FACTOR * bound + doubtWidening, excessRate * MIN_TIMEOUT_SECONDS),
+                        bound + doubtWidening);
     }
 
-    private double computeTimeoutSeconds(int cohort, int eventLimit, double rate) {
-        return Math.max(
-                MIN_TIMEOUT_SECONDS,
-                Math.min(
-                        floods ? FLOOD_TIMEOUT_SECONDS : MAX_TIMEOUT_SECONDS,
-                        (eventLimit + 0.5) / ((computeRatio(cohort) - 1) * rate)));
+    /** Returns the mean log likelihood ratio of an event in a return that has {@code rateRatio}. */
+    private static double computeLogRatioPerEvent(double rateRatio) {
+        return Math.log(rateRatio) - 1 + 1 / rateRatio;
+    }
+
+    /** Returns the events per second of the planned cohorts, if each runs a harmful candidate for its share of the time. */
+    private double sumHarmedRates(IntToDoubleFunction shares) {
+        return 1e-12
+                + ratio
+                        * Arrays.stream(cohorts)
+                                .mapToDouble(cohort -> shares.applyAsDouble(cohort) * rates.applyAsDouble(cohort))
+                                .sum();
     }
 
     /** Returns the ratio that {@code cohort} is expected to have if its scope is harmed. */
@@ -230,28 +274,6 @@ final class PeriodPlanner {
         return floods || robotRate <= meanRobotRate
                 ? ratio
                 : Math.max(MIN_RATIO, 1 + (ratio - 1) * Math.pow(meanRobotRate / robotRate, 1 - EXCESS_EXPONENT));
-    }
-
-    /** Returns the limit with the most evidence per excess event, including those of the washout. */
-    private int computeEventLimit(int cohort, double probability) {
-        double cohortRatio = computeRatio(cohort);
-        double logRatioPerEvent = Math.log(cohortRatio) - 1 + 1 / cohortRatio;
-        // No period shows more than its coin, which has this entropy per return.
-        double maxLogPayoff = -Math.log(probability) - (1 - probability) / probability * Math.log1p(-probability);
-        double fixedCost = computeWashoutCost(cohort) + SWITCH_COST;
-        IntToDoubleFunction efficiency = limit ->
-                -Math.expm1(-limit * logRatioPerEvent / maxLogPayoff) / (limit * (1 - 1 / cohortRatio) + fixedCost);
-        int limit = 1;
-        while (!floods
-                && limit < MAX_EVENT_LIMIT
-                && efficiency.applyAsDouble(limit + 1) > efficiency.applyAsDouble(limit)) {
-            limit++;
-        }
-        return limit;
-    }
-
-    private int computeEventLimit(int cohort) {
-        return computeEventLimit(cohort, TYPICAL_PROBABILITY);
     }
 
     private double computeWashoutCost(int cohort) {
@@ -265,6 +287,6 @@ final class PeriodPlanner {
                         / context.layout.getSpec().getSwitchLimit();
         return harmWeights.applyAsDouble(cohort)
                 * (alternates ? Math.max(0, 1 - 1.5 * usedShare) + 0.05 : 1)
-                / Math.pow(1 + computeWashoutCost(cohort), 2);
+                / Math.pow(1 + computeWashoutCost(cohort), pace.washoutExponent());
     }
 }

@@ -14,7 +14,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +28,6 @@ final class RandomizedReturns {
 
     /** After this, one obstruction does not make the harm look like a flood. */
     private static final int MIN_FLOOD_SCORE = -1;
-
-    /** About what a harmed return adds to the log e-value, with the periods on the old model between two returns. */
-    private static final double RETURN_LOG_PAYOFF = 1.5;
-
-    private static final double MAX_BRIEF_SECONDS = 400;
 
     private static final long PLAN_INTERVAL_MILLIS = 60_000;
 
@@ -52,7 +46,7 @@ final class RandomizedReturns {
     private @Nullable PeriodPlanner planner;
     private long nextPlanMillis;
 
-    /** The sum of the probabilities of the draws since the latest return. */
+    /** The sum of the probabilities of the periods that have ended since the latest return did. No draw may depend on an open coin. */
     private double missedProbability;
 
     RandomizedReturns(SequentialProbe probe, PosteriorDetector detector, OldModelCounts oldModel) {
@@ -144,28 +138,15 @@ final class RandomizedReturns {
                     decision.getRandom());
         }
         boolean returned = false;
-        // Further returns would only add events, if the open ones have the harm.
-        double neededCount = (-Math.log(state.getLevel()) - probe.getLogEValue()) / RETURN_LOG_PAYOFF
-                - (double) periodsByCohort.values().stream()
-                        .filter(RandomizedReturns::isBriefReturn)
-                        .count();
         for (int cohort : planner.getCohorts()) {
-            if (neededCount > 0
-                    && !periodsByCohort.containsKey(cohort)
+            if (!periodsByCohort.containsKey(cohort)
                     && planner.hasCapacity(periodsByCohort.size())
                     && oldModel.isSettled(cohort)
-                    && isDrawable(cohort, decision)
-                    && drawPeriod(planner, cohort, decision.getRandom())) {
-                returned = true;
-                neededCount -= isBriefReturn(Objects.requireNonNull(periodsByCohort.get(cohort))) ? 1 : 0;
+                    && isDrawable(cohort, decision)) {
+                returned |= drawPeriod(planner, cohort, decision.getRandom());
             }
         }
         return returned;
-    }
-
-    /** A return that can last long must not keep the others waiting. */
-    private static boolean isBriefReturn(CohortPeriod period) {
-        return period.onCandidate && period.bet.getTimeoutSeconds() <= MAX_BRIEF_SECONDS;
     }
 
     private boolean drawPeriod(PeriodPlanner plan, int cohort, RandomGenerator random) {
@@ -173,7 +154,6 @@ final class RandomizedReturns {
         boolean countsRepeats = state.getSequential().getBuildUpMillis() == 0 && !oldModel.hasFaultyRobots(cohort);
         double probability = plan.computeProbability(cohort, missedProbability);
         boolean onCandidate = random.nextDouble() < probability;
-        missedProbability = onCandidate ? 0 : missedProbability + probability;
         periodsByCohort.put(
                 cohort,
                 new CohortPeriod(
@@ -197,6 +177,7 @@ final class RandomizedReturns {
         double[] logPayoffs = {stopped ? logPayoff : Math.min(0, logPayoff)};
         state.setHarmTests(0, EProcess.addPayoffs(state.getHarmTests(0), logPayoffs))
                 .setFinishedPeriodCount(state.getFinishedPeriodCount() + 1);
+        missedProbability = period.onCandidate ? 0 : missedProbability + period.bet.getProbability();
         if (!period.onCandidate) {
             return;
         }

@@ -7,6 +7,7 @@ import dev.koru.gate.state.RolloutContext;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Compares anomalies and open probes by their posterior odds, to decide which scope and metric the events belong to. */
 final class ScopeAttribution {
@@ -102,11 +103,14 @@ final class ScopeAttribution {
 
     /** Returns the log odds that some other open probe has the harm behind the events of {@code probe}, or that there is none. */
     double computeRivalLogOdds(SequentialProbe probe) {
-        return probes.size() < 2
-                ? 0
-                : Math.log1p(streamRivals(probe.getCell())
-                        .mapToDouble(rival -> Math.exp(detector.getLogOdds(rival)))
-                        .sum());
+        // A part of a harmed pooled scope has high odds too, so it must have shown the harm in its returns.
+        boolean pooled = layout.isPooled(probe.state.getScope());
+        return Math.log1p(streamSequentialProbes()
+                .filter(other -> other != probe
+                        && (!pooled || other.favorsHarm() || other.state.getScope() > probe.state.getScope())
+                        && detector.overlaps(probe.getCell(), other.getCell()))
+                .mapToDouble(rival -> Math.exp(detector.getLogOdds(rival.getCell())))
+                .sum());
     }
 
     /** Returns the scope of a verdict whose evidence is mostly from {@code cohort}: that of {@code cell}, or a likelier part of it. */
@@ -150,8 +154,10 @@ final class ScopeAttribution {
     }
 
     private IntStream streamCells() {
-        return probes.stream()
-                .filter(SequentialProbe.class::isInstance)
-                .mapToInt(probe -> ((SequentialProbe) probe).getCell());
+        return streamSequentialProbes().mapToInt(SequentialProbe::getCell);
+    }
+
+    private Stream<SequentialProbe> streamSequentialProbes() {
+        return probes.stream().filter(SequentialProbe.class::isInstance).map(SequentialProbe.class::cast);
     }
 }

@@ -42,6 +42,10 @@ final class SequentialProbe extends Probe implements IncidentProbe {
     /** The posterior odds test large rises, so their fall also refutes another detector's anomaly of this ratio. */
     private static final double MIN_REFUTABLE_RATIO = 4;
 
+    // The odds reach their threshold after too few events to estimate the ratio, so the bets start from this prior.
+    private static final double TYPICAL_RATIO = 5;
+    private static final double TYPICAL_EVENT_COUNT = 7;
+
     /** A rise on the old model does not explain an anomaly of this many times its level. */
     private static final double UNEXPLAINED_RATIO = 2;
 
@@ -50,6 +54,9 @@ final class SequentialProbe extends Probe implements IncidentProbe {
 
     /** A verdict is narrowed to a part of its scope only if the other returns have less than this log likelihood ratio for harm. */
     private static final double MAX_OUTSIDE_LOG_RATIO = 3;
+
+    /** A verdict also needs this log likelihood ratio of the returns. Quiet periods on the old model alone can reach the level of a proven metric. */
+    private static final double MIN_VERDICT_LOG_RATIO = 2;
 
     /** Below this log e-value, a new test with a smaller level would decide sooner. */
     private static final double RESTART_LOG_E_VALUE = -4;
@@ -67,7 +74,7 @@ final class SequentialProbe extends Probe implements IncidentProbe {
     private static final double STRONG_LOG_E_VALUE = 4;
     private static final double WEAK_LOG_E_VALUE = 1.5;
 
-    /** Before 100%, a pooled probe holds the stage, and has this much longer for a verdict. */
+    /** Before 100%, a probe has this much longer for a verdict. Without one, the stage would wait for an operator. */
     private static final long STAGE_EXTENSION_MILLIS = Duration.ofHours(18).toMillis();
 
     /** Clear harm keeps cohorts that have no switches for a return on the old model for this long. */
@@ -275,6 +282,7 @@ final class SequentialProbe extends Probe implements IncidentProbe {
         }
         return otherCell != cell
                 && !record.getMergesSites()
+                && (!isDominantSite() || attribution.isClear(anomaly))
                 && getLogEValue() < PROTECTED_LOG_E_VALUE
                 && ((record.getBuildUpMillis() == 0
                                 || (precedesBuildUp() && anomaly.hasOdds() && attribution.isClear(anomaly)))
@@ -299,6 +307,15 @@ final class SequentialProbe extends Probe implements IncidentProbe {
     @Override
     public double estimateRatio() {
         return testsFlood() ? RiseAttribution.OVERWHELMING_RATIO : IncidentProbe.estimateRatio(state, 1);
+    }
+
+    /** Returns the ratio on which the next periods bet. */
+    double estimateBetRatio() {
+        double priorRatio = Math.max(state.getSuspectedRatio(), record.getStartedByOdds() ? TYPICAL_RATIO : 0);
+        return Math.max(
+                SMALL_RATIO,
+                (state.getCandidateObservedCount() + TYPICAL_EVENT_COUNT)
+                        / (state.getCandidateExpectedCount() + TYPICAL_EVENT_COUNT / priorRatio));
     }
 
     @Override
@@ -366,11 +383,14 @@ final class SequentialProbe extends Probe implements IncidentProbe {
 
     /** Returns the scope of the rollback for {@link Outcome#HARM}. */
     int selectVerdictScope() {
+        // The odds test only large rises, so they would narrow a small one to the cohort that had the most events by
+        // chance.
+        double maxOutsideLogRatio = estimateRatio() < OldModelCounts.CONTINUED_RATIO ? 0 : MAX_OUTSIDE_LOG_RATIO;
         return attribution.narrowToCanaries(
                 record.getStartedByOdds() && !testsFlood() && record.getBuildUpMillis() == 0
                         ? returns.findWorstCohort().stream()
                                 .map(cohort -> attribution.narrowVerdict(cell, cohort))
-                                .filter(part -> returns.computeOutsideLogRatio(part) < MAX_OUTSIDE_LOG_RATIO)
+                                .filter(part -> returns.computeOutsideLogRatio(part) <= maxOutsideLogRatio)
                                 .findAny()
                                 .orElse(state.getScope())
                         : state.getScope());
@@ -479,10 +499,11 @@ final class SequentialProbe extends Probe implements IncidentProbe {
     }
 
     private Outcome computeOutcome(Decision decision) {
-        // At the high level of a proven metric, a few quiet periods on the old model could reach it alone.
         if (record.getProving()
                 && getHarmProgress() >= 1
-                && (testsFlood() || record.getBuildUpMillis() > 0 || favorsHarm())) {
+                && (testsFlood()
+                        || record.getBuildUpMillis() > 0
+                        || computeReturnLogRatio() >= MIN_VERDICT_LOG_RATIO)) {
             return Outcome.HARM;
         }
         if (awaitsExcludedCohorts()) {
@@ -499,7 +520,8 @@ final class SequentialProbe extends Probe implements IncidentProbe {
                 decision.getConditions().isDataFresh() || streamSample().anyMatch(decision::hasFreshData);
         if (awaitsBuildUp()) {
             canClear = false;
-        } else if (oldModel.continues(Math.max(0, logEValue)) && !exceedsOldModel()) {
+        } else if (oldModel.continues(Math.max(isDominantSite() ? PROTECTED_LOG_E_VALUE : 0, logEValue))
+                && !exceedsOldModel()) {
             boolean large = oldModel.isFlooded() || oldModel.getUpperLevel() > LARGE_LEVEL;
             if (!large || record.getBuildUpMillis() > 0 || getElapsedMillis() >= computeWaitMillis()) {
                 return canClear ? Outcome.CLEAR : Outcome.OPEN;
@@ -523,6 +545,7 @@ final class SequentialProbe extends Probe implements IncidentProbe {
                 && (oldModel.hasEnded()
                         || oldModel.continues(0)
                         || record.getBuildUpMillis() > 0
+                        || hasQuietControls()
                         || getElapsedMillis() >= MAX_WAIT_MILLIS + record.getCarryOverMillis())) {
             if (record.getCarryOverMillis() > 0) {
                 oldModel.resetLevel();
@@ -532,6 +555,15 @@ final class SequentialProbe extends Probe implements IncidentProbe {
             adoptProvenLevel();
         }
         return hasTimedOut() ? Outcome.UNDECIDED : Outcome.OPEN;
+    }
+
+    /** Before 100%, a pooled anomaly starts a probe only if the controls lack the rise, so the proof need not await its end. */
+    private boolean hasQuietControls() {
+        return context.layout.isPooled(state.getScope())
+                && context.stage.getSchedule().isNarrow()
+                && record.getStartedByOdds()
+                && record.getCarryOverMillis() == 0
+                && record.getContinuationScore() < 0;
     }
 
     /** A flood or a gross rise is too costly to return the scope to, and so is one that a holdout has seen end. */
@@ -638,7 +670,8 @@ final class SequentialProbe extends Probe implements IncidentProbe {
             // The odds test only large rises, and no wider scope would find a smaller one.
             return false;
         }
-        if (logRatio < 0 && getLogEValue() < REFUTING_LOG_E_VALUE) {
+        // Robots that switch late lose the exact test wealth too, but add nothing to the returns' expected events.
+        if (logRatio < REFUTING_LOG_E_VALUE / 2 && getLogEValue() < REFUTING_LOG_E_VALUE) {
             return true;
         }
         // Other probes and filters also lower the odds, so a clear needs quiet returns or a probe that explains the
@@ -679,8 +712,8 @@ final class SequentialProbe extends Probe implements IncidentProbe {
 
     /** Returns the time that counts toward the timeouts. */
     private long getUndecidedMillis() {
-        boolean holdsStage = context.layout.isPooled(state.getScope())
-                && !context.stage.getSchedule().isLast();
+        boolean holdsStage = !context.stage.getSchedule().isLast()
+                && (context.layout.isPooled(state.getScope()) || getLogEValue() >= PROTECTED_LOG_E_VALUE);
         return getElapsedMillis() - record.getBuildUpMillis() - (holdsStage ? STAGE_EXTENSION_MILLIS : 0);
     }
 

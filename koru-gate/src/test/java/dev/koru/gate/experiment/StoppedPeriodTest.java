@@ -36,6 +36,21 @@ class StoppedPeriodTest {
     }
 
     @Test
+    void stopsWhenItsLogRatioLeavesTheBounds() {
+        StoppedPeriod quiet = StoppedPeriod.ofEventLimit(0.2, RATE, 5, 6, 1e9).limitLogRatio(-1, 2);
+        StoppedPeriod busy = StoppedPeriod.ofEventLimit(0.2, RATE, 5, 6, 1e9).limitLogRatio(-1, 2);
+        double natSeconds = 1 / (4 * RATE);
+
+        busy.addEvent(natSeconds / 2, RATE);
+        assertThat(quiet.hasStopped(0.99 * natSeconds)).isFalse();
+        assertThat(quiet.hasStopped(1.01 * natSeconds)).isTrue();
+        assertThat(busy.hasStopped(1.01 * natSeconds)).isFalse();
+
+        busy.addEvent(1.1 * natSeconds, RATE);
+        assertThat(busy.hasStopped(1.1 * natSeconds)).isTrue();
+    }
+
+    @Test
     void stopsAtItsLastEventAndIgnoresTheWashoutAndLaterOnes() {
         StoppedPeriod period = StoppedPeriod.ofEventLimit(0.2, RATE, 5, 2, 300);
 

@@ -4,6 +4,7 @@ import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.koru.gate.proto.GateSpec;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
@@ -33,7 +34,7 @@ class WatchEvidenceTest {
     @ParameterizedTest
     @CsvSource({"1, 7, 1", "2, 7, 7", "3, 4, 1", "4, 3, 3"})
     void chartAgreesWithTheReports(long seed, int candidateFactor, int oldModelFactor) {
-        promoteCandidate(seed);
+        promoteCandidate(seed, createSpec(0.5));
         fleet.runFor(Duration.ofSeconds(100));
         fleet.setBehavior(robot -> robot.takeoverFactor = robot.onCandidate ? candidateFactor : oldModelFactor);
 
@@ -48,7 +49,7 @@ class WatchEvidenceTest {
     @ParameterizedTest
     @ValueSource(longs = {5, 6})
     void chartAgreesWithTheReportsAcrossAShiftChange(long seed) {
-        promoteCandidate(seed);
+        promoteCandidate(seed, createSpec(0.5));
         fleet.runFor(Duration.ofMinutes(10));
         fleet.setBehavior(robot -> robot.working &= robot.robotId % 4 == 0);
         fleet.runFor(Duration.ofMinutes(15));
@@ -59,7 +60,8 @@ class WatchEvidenceTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void ratioOfAnUnaffectedMetricIgnoresTheRobotsThatSwitchedLate(long seed) {
-        promoteCandidate(seed);
+        // A chance probe would add its cohorts to the old model's few robots.
+        promoteCandidate(seed, createSpec(0.5).setProbesOff(true));
         long endMillis = fleet.nowMillis + 20_000;
         fleet.setBehavior(robot -> robot.onCandidate &= fleet.nowMillis > endMillis || robot.robotId % 3 > 0);
         fleet.runFor(Duration.ofMinutes(8));
@@ -69,13 +71,13 @@ class WatchEvidenceTest {
         assertThat(row.getRatio()).isCloseTo(1, withinPercentage(15));
     }
 
-    private void promoteCandidate(long seed) {
+    private void promoteCandidate(long seed, GateSpec.Builder spec) {
         fleet = new SimulatedFleet(8, seed);
         fleet.hourlyTakeoverCount = HOURLY_TAKEOVER_COUNT;
         fleet.reportObserver = (robot, takeoverCount) -> (robot.onCandidate ? candidateTotals : oldModelTotals)
                 .merge(fleet.nowMillis, new Totals(robot.working ? 1 : 0, takeoverCount), Totals::add);
         fleet.importHistory(age -> 1);
-        fleet.start(createSpec(0.5));
+        fleet.start(spec);
         fleet.awaitPromotion(Duration.ofHours(2));
     }
 
