@@ -76,9 +76,7 @@ final class QueueService {
                     QueueEntry entry = RolloutQueue.findEntry(state, request.name())
                             .orElseThrow(() -> ApiException.notFound("rollout '" + request.name() + "' is not queued"));
                     command.setChangeQueue(ChangeQueue.newBuilder()
-                            .setEntry(QueueEntry.newBuilder()
-                                    .setId(entry.getId())
-                                    .addAllTargetCohortIds(entry.getTargetCohortIdsList())));
+                            .setEntry(QueueEntry.newBuilder().setId(entry.getId())));
                 })
                 .thenApply(QueueService::describeQueue);
     }

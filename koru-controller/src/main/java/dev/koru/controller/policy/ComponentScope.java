@@ -6,8 +6,10 @@ import dev.koru.controller.proto.ChangePrefetches;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.PinRecord;
+import dev.koru.controller.proto.QueueEntry;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.controller.state.Models;
+import dev.koru.controller.state.RolloutQueue;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.protocol.Components;
 import dev.koru.protocol.wire.ModelManifest;
@@ -24,16 +26,23 @@ final class ComponentScope {
             return;
         }
         List<ModelManifest> models = listAffectedModels(state, command);
-        if (models.isEmpty()) {
+        List<QueueEntry> entries = RolloutQueue.listAffectedEntries(state, command);
+        if (models.isEmpty() && entries.isEmpty()) {
             checkUnlimited(token, command.hasReleaseHolds() ? "a release that names no model" : "this request");
         }
         models.forEach(model -> checkModel(token, model));
+        entries.forEach(entry ->
+                checkComponent(token, "queued rollout '" + entry.getSpec().getName() + "'", entry.getComponent()));
     }
 
     static void checkModel(TokenRecord token, ModelManifest model) {
-        String component = Components.toDisplayName(model.getComponent());
+        checkComponent(token, "model '" + model.getName() + "'", model.getComponent());
+    }
+
+    private static void checkComponent(TokenRecord token, String subject, String wireName) {
+        String component = Components.toDisplayName(wireName);
         if (token.getComponentsCount() > 0 && !token.getComponentsList().contains(component)) {
-            throw createRefusal(token, "model '%s' belongs to component '%s'".formatted(model.getName(), component));
+            throw createRefusal(token, "%s belongs to component '%s'".formatted(subject, component));
         }
     }
 
@@ -44,7 +53,7 @@ final class ComponentScope {
         }
     }
 
-    /** Returns no model for a command that is not confined to components. Throws {@link ApiException} for an unknown target. */
+    /** Returns no model for a change of the queue, or a command that is not confined to components. Throws {@link ApiException} for an unknown target. */
     private static List<ModelManifest> listAffectedModels(ControllerState state, Command command) {
         return switch (command.getBodyCase()) {
             case REGISTER_MODEL -> List.of(command.getRegisterModel().getManifest());

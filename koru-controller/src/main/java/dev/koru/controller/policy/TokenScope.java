@@ -16,6 +16,7 @@ import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.Lineages;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.RollbackScope;
+import dev.koru.controller.state.RolloutQueue;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredDocuments;
 import dev.koru.controller.state.WatchCopies;
@@ -143,15 +144,13 @@ final class TokenScope {
                                 ? List.of(command.getChangePins().getAdded())
                                 : command.getChangePins().getRemovedList())
                         .stream().mapToInt(PinRecord::getCohortId)));
-            case CHANGE_QUEUE ->
-                Optional.of(Cohorts.toSet((command.getChangeQueue().hasAdded()
-                                ? command.getChangeQueue().getAdded()
-                                : command.getChangeQueue().getEntry())
-                        .getTargetCohortIdsList()));
+            case CHANGE_QUEUE -> Optional.of(findQueuedCohorts(state, command));
             case SET_BASELINE ->
                 Optional.of(Cohorts.toSet(command.getSetBaseline().getCohortIdsList()));
             case START_ROLLOUT ->
-                Optional.of(Rollouts.getTargetCohorts(command.getStartRollout().getRollout()));
+                Optional.of(Cohorts.unite(
+                        Rollouts.getTargetCohorts(command.getStartRollout().getRollout()),
+                        findQueuedCohorts(state, command)));
             case CHANGE_ROLLOUT ->
                 Optional.of(getTargets(state, command.getChangeRollout().getRollout()));
             case STEP_ROLLOUT ->
@@ -167,6 +166,12 @@ final class TokenScope {
                                 .filter(cohortId -> cohortId != Cohorts.RETIRED)));
             default -> Optional.empty();
         };
+    }
+
+    private static BitSet findQueuedCohorts(ControllerState state, Command command) {
+        return Cohorts.toSet(RolloutQueue.listAffectedEntries(state, command).stream()
+                .flatMap(entry -> entry.getTargetCohortIdsList().stream())
+                .toList());
     }
 
     private static BitSet getTargets(ControllerState state, String rolloutNameOrId) {

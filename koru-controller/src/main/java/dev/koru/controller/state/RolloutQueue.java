@@ -2,6 +2,7 @@ package dev.koru.controller.state;
 
 import dev.koru.api.ApiException;
 import dev.koru.controller.proto.ChangeQueue;
+import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.DecisionRecord;
@@ -9,7 +10,9 @@ import dev.koru.controller.proto.QueueEntry;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StartRollout;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The rollouts that wait for others of their component, oldest first. */
 public final class RolloutQueue {
@@ -39,6 +42,25 @@ public final class RolloutQueue {
                                 && earlier.getTargetCohortIdsList().stream().anyMatch(targets::get))
                         .map(earlier -> earlier.getSpec().getName())
                         .findFirst());
+    }
+
+    /** Returns the entries that {@code command} adds, changes or removes. A start or a new entry replaces the entry of its name. */
+    public static List<QueueEntry> listAffectedEntries(ControllerState state, Command command) {
+        ChangeQueue change = command.getChangeQueue();
+        if (change.hasAdded()) {
+            return Stream.concat(
+                            Stream.of(change.getAdded()),
+                            findEntry(state, change.getAdded().getSpec().getName()).stream())
+                    .toList();
+        }
+        if (change.hasEntry()) {
+            return List.of(state.getQueue(getIndex(state, change.getEntry().getId())));
+        }
+        // The selector of a queued rollout can match other cohorts at its own start.
+        return command.hasStartRollout() && command.getStartRollout().getQueueEntryId() == 0
+                ? findEntry(state, command.getStartRollout().getRollout().getName()).stream()
+                        .toList()
+                : List.of();
     }
 
     static void changeQueue(Transaction transaction, ChangeQueue change) {

@@ -21,8 +21,11 @@ import dev.koru.api.robot.PinRequest;
 import dev.koru.api.robot.UnpinRequest;
 import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.ApprovalRequest;
+import dev.koru.api.rollout.DequeueRequest;
 import dev.koru.api.rollout.PauseRequest;
+import dev.koru.api.rollout.QueuedRollout;
 import dev.koru.api.rollout.RollbackRequest;
+import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.protocol.FeatureLevels;
@@ -92,6 +95,53 @@ class ComponentScopeTest {
         assertRefused((api, context) -> api.pins()
                 .unpinRobot(context, Json.MAPPER.convertValue(Map.of("robot_id", "robot-1"), UnpinRequest.class)));
         fixture.recallModel(OWNER, "v2");
+    }
+
+    @Test
+    void queuesAndDequeuesOnlyInItsOwnComponent() {
+        String refusal = "but queued rollout 'next' belongs to component 'main'";
+        RolloutSpec spec = PolicyFixture.createSpec("next", "v2", Selector.ALL, 50);
+        DequeueRequest removal = new DequeueRequest("next", null);
+        cluster.registerModel("v3", false);
+        fixture.startRollout(OWNER, "release", "v3", Selector.ALL, 50);
+
+        assertFails(
+                ErrorCode.FORBIDDEN,
+                refusal,
+                () -> cluster.call(api -> api.rollouts().enqueueRollout(fixture.createContext(OTHER), spec)));
+        assertThat(cluster.<List<QueuedRollout>>call(
+                        api -> api.rollouts().enqueueRollout(fixture.createContext(OWNER), spec)))
+                .hasSize(1);
+        assertFails(
+                ErrorCode.FORBIDDEN,
+                refusal,
+                () -> cluster.call(api -> api.rollouts().dequeueRollout(fixture.createContext(OTHER), removal)));
+        assertThat(cluster.<List<QueuedRollout>>call(
+                        api -> api.rollouts().dequeueRollout(fixture.createContext(OWNER), removal)))
+                .isEmpty();
+
+        cluster.call(api -> api.rollouts().enqueueRollout(fixture.createContext(OWNER), spec));
+        fixture.rollBack(OWNER, "release", null);
+        cluster.runSeconds(5);
+        assertThat(fixture.getStatus("next").state()).isEqualTo(RolloutState.RUNNING);
+    }
+
+    @Test
+    void refusesAStartThatWouldRemoveAQueuedRolloutOutsideItsScope() {
+        Selector otherSite = PolicyFixture.selectSite("site-1");
+        cluster.registerModel("v3", false);
+        fixture.startRollout(OWNER, "release", "v3", otherSite, 50);
+        RolloutSpec spec = PolicyFixture.createSpec("next", "v2", otherSite, 50);
+        cluster.call(api -> api.rollouts().enqueueRollout(fixture.createContext(OWNER), spec));
+
+        assertFails(
+                ErrorCode.FORBIDDEN,
+                "which excludes",
+                () -> fixture.startRollout(
+                        PolicyFixture.LOCAL, "next", "v2", PolicyFixture.selectSite(PolicyFixture.LOCAL), 50));
+
+        assertThat(cluster.<List<QueuedRollout>>call(api -> api.rollouts().listQueue()))
+                .hasSize(1);
     }
 
     @Test

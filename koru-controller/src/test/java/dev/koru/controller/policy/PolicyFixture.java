@@ -51,9 +51,13 @@ final class PolicyFixture {
         cluster.call(api -> api.fleet().importInventory(createContext(actor), new InventoryImport(rows, false, true)));
     }
 
-    RolloutStatus startRollout(String actor, String name, String model, Selector selector, double percent) {
+    static RolloutSpec createSpec(String name, String model, Selector selector, double percent) {
         List<StageSpec> stages = List.of(StageSpec.of(percent, false, 86_400L), ControllerCluster.LAST_STAGE);
-        RolloutSpec spec = new RolloutSpec(name, model, selector, stages, List.of(), 1L, false, true, List.of());
+        return new RolloutSpec(name, model, selector, stages, List.of(), 1L, false, true, List.of());
+    }
+
+    RolloutStatus startRollout(String actor, String name, String model, Selector selector, double percent) {
+        RolloutSpec spec = createSpec(name, model, selector, percent);
         return cluster.call(api -> api.rollouts().startRollout(createContext(actor), spec));
     }
 
