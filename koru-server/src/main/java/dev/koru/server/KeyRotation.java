@@ -13,13 +13,7 @@ import dev.koru.api.trust.EmergencyKeyRequest;
 import dev.koru.api.trust.TrustChainInfo;
 import dev.koru.api.trust.TrustChange;
 import dev.koru.cluster.NodeDirectory;
-import dev.koru.controller.peer.NodeCaller;
 import dev.koru.netty.SystemEnvironment;
-import dev.koru.protocol.Services;
-import dev.koru.protocol.wire.ControllerRequest;
-import dev.koru.protocol.wire.ControllerResponse;
-import dev.koru.protocol.wire.NodeKeys;
-import dev.koru.protocol.wire.NodeTrustState;
 import dev.koru.runtime.LocalDisk;
 import dev.koru.security.CertificateIssuer;
 import dev.koru.security.Certificates;
@@ -32,12 +26,12 @@ import dev.koru.security.RootRole;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -46,9 +40,6 @@ import java.util.TreeSet;
  * and first completes what an interrupted one has left.
  */
 public record KeyRotation(ClusterDirectory directory, KoruClient client) {
-    private static final Duration INSTALL_TIMEOUT = Duration.ofSeconds(10);
-    private static final Duration RETRY_DELAY = Duration.ofMillis(250);
-
     /**
      * The outcome of a rotation or retirement.
      *
@@ -58,7 +49,7 @@ public record KeyRotation(ClusterDirectory directory, KoruClient client) {
     public record Result(int version, List<String> changedRoles, List<String> pendingNodes) {}
 
     /** Replaces the roots of {@code roles}, except those whose previous root is not retired yet. */
-    public Result rotateRoots(Set<RootRole> roles) throws IOException, InterruptedException {
+    public Result rotateRoots(Set<RootRole> roles) throws IOException {
         try (Closeable lock = lockDirectory()) {
             RootChain chain = synchronizeChain();
             Map<RootRole, Identity> replacements = new EnumMap<>(RootRole.class);
@@ -79,7 +70,7 @@ public record KeyRotation(ClusterDirectory directory, KoruClient client) {
     }
 
     /** Ends the trust in the previous roots of {@code roles}. */
-    public Result retireRoots(Set<RootRole> roles, boolean force) throws IOException, InterruptedException {
+    public Result retireRoots(Set<RootRole> roles, boolean force) throws IOException {
         try (Closeable lock = lockDirectory()) {
             RootChain chain = synchronizeChain();
             Set<RootRole> retired = new TreeSet<>(roles);
@@ -154,7 +145,7 @@ public record KeyRotation(ClusterDirectory directory, KoruClient client) {
         getKeyFiles().adoptChain(chain);
     }
 
-    private Result createResult(Set<RootRole> changedRoles) throws IOException, InterruptedException {
+    private Result createResult(Set<RootRole> changedRoles) throws IOException {
         return new Result(
                 getKeyFiles().loadTrustRoots().getVersion(),
                 changedRoles.stream().map(RootRole::getName).toList(),
@@ -162,51 +153,28 @@ public record KeyRotation(ClusterDirectory directory, KoruClient client) {
     }
 
     /** Sends keys only to the addresses of {@code cluster.yaml}, which no holder of a leaked key can change. Returns the pending nodes. */
-    private List<String> installKeys() throws IOException, InterruptedException {
+    private List<String> installKeys() throws IOException {
         ClusterDirectory.Description description = directory.readDescription();
         CertificateIssuer issuer = CertificateIssuer.load(directory.root());
         Credentials credentials =
                 issuer.issueNodeCredentials(Credentials.AUTHORITY_PEER_NAME, SystemEnvironment.LOOPBACK_HOST);
-        List<NodeSpec> pendingNodes = new ArrayList<>(description.cluster().nodes());
+        Map<String, NodeSpec> nodesByName = new LinkedHashMap<>();
+        description.cluster().nodes().forEach(node -> nodesByName.put(node.name(), node));
         try (SystemEnvironment environment = new SystemEnvironment(directory.root(), credentials)) {
-            NodeCaller nodes = new NodeCaller(
-                    environment.getNetwork(),
-                    new NodeDirectory(description.cluster().toTopology()),
-                    environment.createEventLoop("key-rotation"));
-            long startNanos = System.nanoTime();
-            while (!pendingNodes.isEmpty() && System.nanoTime() - startNanos < INSTALL_TIMEOUT.toNanos()) {
-                pendingNodes.removeIf(node -> {
-                    NodeTrustState state = sendKeys(nodes, node, NodeKeys.getDefaultInstance());
-                    boolean hasVersion =
-                            state.getTrustVersion() == issuer.chain().getVersion();
-                    if (hasVersion && !state.getHasCurrentKeys()) {
-                        state = sendKeys(
-                                nodes,
-                                node,
-                                issuer.issueNodeKeys(
-                                        node.name(),
+            return new NodeKeyInstaller(
+                            environment.getNetwork(),
+                            new NodeDirectory(description.cluster().toTopology()),
+                            environment.createEventLoop("key-rotation"),
+                            issuer.chain().getVersion(),
+                            name -> {
+                                NodeSpec node = Objects.requireNonNull(nodesByName.get(name));
+                                return issuer.issueNodeKeys(
+                                        name,
                                         description.listHosts(node),
-                                        node.roles().contains(NodeRole.CONTROLLER)));
-                    }
-                    return hasVersion && state.getHasCurrentKeys();
-                });
-                Thread.sleep(RETRY_DELAY.toMillis());
-            }
+                                        node.roles().contains(NodeRole.CONTROLLER));
+                            })
+                    .installKeys(List.copyOf(nodesByName.keySet()))
+                    .join();
         }
-        return pendingNodes.stream().map(NodeSpec::name).toList();
-    }
-
-    /** Returns the default instance if the node does not answer. */
-    private static NodeTrustState sendKeys(NodeCaller nodes, NodeSpec node, NodeKeys keys) {
-        return nodes
-                .sendRequests(
-                        node.name(),
-                        Services.CONTROLLER,
-                        List.of(ControllerRequest.newBuilder().setNodeKeys(keys).build()))
-                .join()
-                .stream()
-                .map(ControllerResponse::getTrustState)
-                .findFirst()
-                .orElse(NodeTrustState.getDefaultInstance());
     }
 }

@@ -63,7 +63,7 @@ public final class TrustCommand {
             description = "Create new root keys. The previous ones are trusted too, until you retire them.")
     static final class Rotate extends ChangeCommand {
         @Override
-        protected void execute(KoruClient client) throws IOException, InterruptedException {
+        protected void execute(KoruClient client) throws IOException {
             KeyRotation.Result result = createRotation(client).rotateRoots(parseRoles());
             printResult(
                     result,
@@ -81,7 +81,7 @@ public final class TrustCommand {
         boolean force;
 
         @Override
-        protected void execute(KoruClient client) throws IOException, InterruptedException {
+        protected void execute(KoruClient client) throws IOException {
             KeyRotation.Result result = createRotation(client).retireRoots(parseRoles(), force);
             printResult(
                     result,

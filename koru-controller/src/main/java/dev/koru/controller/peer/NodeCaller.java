@@ -18,13 +18,19 @@ import java.util.function.ToIntFunction;
 
 /** Sends requests to one node, as opposed to a leader, on a temporary connection. Thread-safe. */
 public final class NodeCaller {
-    private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration DEFAULT_RESPONSE_TIMEOUT = Duration.ofSeconds(1);
 
     private final Network network;
     private final AddressResolver addresses;
     private final EventLoop eventLoop;
+    private final Duration responseTimeout;
 
     public NodeCaller(Network network, AddressResolver addresses, EventLoop eventLoop) {
+        this(network, addresses, eventLoop, DEFAULT_RESPONSE_TIMEOUT);
+    }
+
+    public NodeCaller(Network network, AddressResolver addresses, EventLoop eventLoop, Duration responseTimeout) {
+        this.responseTimeout = responseTimeout;
         this.network = network;
         this.addresses = addresses;
         this.eventLoop = eventLoop;
@@ -32,7 +38,7 @@ public final class NodeCaller {
 
     /**
      * Sends {@code requests} one at a time and returns their responses. The result is shorter if the node is unreachable
-     * or stops answering for a second.
+     * or stops answering for the response timeout.
      */
     public <Q extends MessageLite, R extends MessageLite> CompletableFuture<List<R>> sendRequests(
             String nodeName, Service<Q, R> service, List<Q> requests) {
@@ -63,7 +69,7 @@ public final class NodeCaller {
             this.getWindow = getWindow;
             connection = network.connect(service, address, eventLoop, this);
             timer = new DeadlineTimer(eventLoop, connection::close);
-            timer.setDelay(RESPONSE_TIMEOUT.toMillis());
+            timer.setDelay(responseTimeout.toMillis());
         }
 
         @Override
@@ -87,7 +93,7 @@ public final class NodeCaller {
             if (responses.size() == requests.size()) {
                 connection.close();
             } else {
-                timer.setDelay(RESPONSE_TIMEOUT.toMillis());
+                timer.setDelay(responseTimeout.toMillis());
                 while (sentCount < Math.min(requests.size(), responses.size() + window)) {
                     connection.send(requests.get(sentCount++));
                 }
