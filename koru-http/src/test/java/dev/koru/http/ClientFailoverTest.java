@@ -216,6 +216,15 @@ class ClientFailoverTest {
     }
 
     @Test
+    void reportsTheLeadersOwnCauseInsteadOfALostMajority() {
+        first.setFailure(METHOD, ApiException.notLeader(second.getUrl()));
+        second.setFailure(METHOD, new ApiException(ErrorCode.UNAVAILABLE, "ingest partition 1 is down"));
+        assertThat(catchFailure(client.withRetryTimeout(Duration.ZERO)))
+                .hasMessage("ingest partition 1 is down")
+                .returns(ErrorCode.UNAVAILABLE, ApiException::code);
+    }
+
+    @Test
     void doesNotRetryAConflict() {
         first.setFailure(METHOD, ApiException.conflict("outdated revision"));
         assertThat(catchFailure(client)).hasMessage("outdated revision");

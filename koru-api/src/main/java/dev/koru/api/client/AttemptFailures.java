@@ -4,9 +4,11 @@ import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import java.net.URI;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The failed attempts of one request. Once an attempt has an unknown outcome, every later failure is reported as
@@ -40,15 +42,16 @@ final class AttemptFailures {
 
     /** Returns the result of a request whose attempts were all retryable. */
     ApiException summarizeFailures() {
-        String causes = failures.values().stream()
-                .map(ApiException::getMessage)
-                .distinct()
-                .collect(Collectors.joining("; "));
+        String causes = joinMessages(failures.values().stream());
         if (hasUnknownOutcome()) {
             return createUnknownOutcome(causes);
         }
-        if (failures.values().stream().allMatch(failure -> failure.code() == ErrorCode.UNAVAILABLE)) {
-            return new ApiException(ErrorCode.UNAVAILABLE, causes);
+        // A follower that names its leader is no evidence of a lost majority.
+        List<ApiException> others = failures.values().stream()
+                .filter(failure -> failure.leaderUrl() == null)
+                .toList();
+        if (!others.isEmpty() && others.stream().allMatch(failure -> failure.code() == ErrorCode.UNAVAILABLE)) {
+            return new ApiException(ErrorCode.UNAVAILABLE, joinMessages(others.stream()));
         }
         return new ApiException(
                 ErrorCode.NO_MAJORITY,
@@ -60,6 +63,10 @@ final class AttemptFailures {
                 ErrorCode.OUTCOME_UNKNOWN,
                 "the outcome is unknown (" + cause + "); check the state, or repeat the request with idempotency key "
                         + request.idempotencyKey());
+    }
+
+    private static String joinMessages(Stream<ApiException> causes) {
+        return causes.map(ApiException::getMessage).distinct().collect(Collectors.joining("; "));
     }
 
     private boolean hasUnknownOutcome() {

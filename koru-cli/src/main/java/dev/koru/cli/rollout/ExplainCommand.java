@@ -79,6 +79,9 @@ final class ExplainCommand extends RolloutTargetCommand {
                                 shown.stream().filter(test -> test.rule() != null || hasExcessEvents(test)))
                         .filter(test -> detailedTests.add(test.metric() + " " + formatScope(test)))
                         .limit(MAX_DETAILED_ALARM_COUNT)
+                        .toList()
+                        // Each ranking can wait for a partition that is down.
+                        .parallelStream()
                         .map(test -> formatAlarm(test, client))
                         .collect(Collectors.joining())
                 + (shown.isEmpty() ? "" : "\n" + formatEvidence(shown) + LEGEND);

@@ -129,7 +129,8 @@ public final class RobotService implements RobotApi {
     @Override
     public CompletableFuture<List<WorstRobot>> listWorstRobots(String rolloutName, WorstRobotQuery query) {
         return requests.readState()
-                .thenCompose(state -> new RobotRanker(partitions, state, Rollouts.getRollout(state, rolloutName))
+                .thenCompose(state -> new RobotRanker(
+                                partitions.withLeaderTimeout(), state, Rollouts.getRollout(state, rolloutName))
                         .listWorstRobots(query));
     }
 

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,15 +35,38 @@ public final class PartitionCaller {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration RELAY_PERIOD = Duration.ofMillis(750);
 
+    /** Longer than an election, and shorter than the API client's first read timeout of 4 s. */
+    private static final Duration LEADER_TIMEOUT = RELAY_PERIOD.multipliedBy(3);
+
     private final NodeContext context;
     private final NodeCaller nodes;
     private final EventLoop eventLoop;
-    private final Map<Integer, PartitionClient> clients = new HashMap<>();
+    private final Map<Integer, PartitionClient> clients;
+    private final boolean hasLeaderTimeout;
 
     public PartitionCaller(NodeContext context, EventLoop eventLoop, NodeCaller nodes) {
+        this(context, eventLoop, nodes, new HashMap<>(), false);
+    }
+
+    private PartitionCaller(
+            NodeContext context,
+            EventLoop eventLoop,
+            NodeCaller nodes,
+            Map<Integer, PartitionClient> clients,
+            boolean hasLeaderTimeout) {
+        this.clients = clients;
+        this.hasLeaderTimeout = hasLeaderTimeout;
         this.nodes = nodes;
         this.context = context;
         this.eventLoop = eventLoop;
+    }
+
+    /**
+     * Returns a caller on the same connections whose requests also fail once their partition has had no reachable leader for
+     * {@link #LEADER_TIMEOUT}. It is for reads, whose client then learns the cause before its own timeout.
+     */
+    public PartitionCaller withLeaderTimeout() {
+        return new PartitionCaller(context, eventLoop, nodes, clients, true);
     }
 
     public static List<Integer> listPartitionIds(Topology topology) {
@@ -62,6 +86,9 @@ public final class PartitionCaller {
                         () -> sendByAnyRoute(
                                 request.toBuilder().setPartitionId(partitionId).build(), timeout))
                 .handle((response, failure) -> {
+                    if (failure != null && ApiException.classifyFailure(failure).code() == ErrorCode.UNAVAILABLE) {
+                        throw ApiException.classifyFailure(failure);
+                    }
                     if (failure != null) {
                         throw new ApiException(
                                 ErrorCode.UNAVAILABLE,
@@ -91,8 +118,17 @@ public final class PartitionCaller {
     private CompletableFuture<IngestResponse> sendByAnyRoute(IngestRequest request, Duration timeout) {
         PartitionClient client = getClient(request);
         CompletableFuture<IngestResponse> response = client.send(request.toBuilder(), timeout);
+        AtomicInteger leaderlessPeriodCount = new AtomicInteger();
         Cancellable relayTimer = eventLoop.scheduleRepeating(RELAY_PERIOD, () -> {
-            if (!client.reachesLeader()) {
+            if (client.reachesLeader()) {
+                leaderlessPeriodCount.set(0);
+            } else if (hasLeaderTimeout
+                    && leaderlessPeriodCount.incrementAndGet() >= LEADER_TIMEOUT.dividedBy(RELAY_PERIOD)) {
+                response.completeExceptionally(new ApiException(
+                        ErrorCode.UNAVAILABLE,
+                        "ingest partition %d has no reachable leader; see 'koru cluster status'"
+                                .formatted(request.getPartitionId())));
+            } else {
                 sendToPeers(request, response);
             }
         });

@@ -2,6 +2,7 @@ package dev.koru.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.fleet.InventoryImport;
@@ -19,6 +20,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WorstRobotsTest {
+    private static final WorstRobotQuery SITE_QUERY = new WorstRobotQuery(null, Evidence.Scope.SITE, "site-0", 0);
+
     @Test
     void needsOtherPartitionsOnlyIfARobotHasEnteredOrLeftTheScope() throws IOException {
         Simulation simulation = new Simulation(1);
@@ -38,6 +41,23 @@ class WorstRobotsTest {
                 new InventoryImport(List.of(new InventoryRow("robot-0", "site-1", "r1", "pick")), false, true);
         client.mutate((api, context) -> api.fleet().importInventory(context, move));
         assertThatThrownBy(() -> listWorstRobots(client, rolloutName)).isInstanceOf(ApiException.class);
+    }
+
+    @Test
+    void namesAPartitionThatIsDownBeforeTheClientsTimeout() throws IOException {
+        Simulation simulation = new Simulation(1);
+        RunningFleet fleet = RunningFleet.start(simulation);
+        String rolloutName = fleet.operator().startRollout(false).getName();
+        fleet.cluster()
+                .listControllers()
+                .forEach(node -> node.getMachine().stallThread("ingest-partition-0", Duration.ofHours(1)));
+
+        // An attempt of this client has the same timeout as the first one of the real client.
+        assertThat(fleet.cluster().listControllers().stream()
+                        .map(node -> catchThrowable(() -> fleet.client()
+                                        .callNode(node, api -> api.robots().listWorstRobots(rolloutName, SITE_QUERY)))
+                                .getMessage()))
+                .contains("ingest partition 0 has no reachable leader; see 'koru cluster status'");
     }
 
     @Test
@@ -112,7 +132,6 @@ class WorstRobotsTest {
     }
 
     private static List<WorstRobot> listWorstRobots(VirtualClient client, String rolloutName) {
-        WorstRobotQuery query = new WorstRobotQuery(null, Evidence.Scope.SITE, "site-0", 0);
-        return client.call(api -> api.robots().listWorstRobots(rolloutName, query));
+        return client.call(api -> api.robots().listWorstRobots(rolloutName, SITE_QUERY));
     }
 }
