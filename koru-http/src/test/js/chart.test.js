@@ -60,5 +60,10 @@ test("the chart shows the reported events that the debounce drops", { timeout: 4
   });
   const { stdout: explanation } = await cluster.startCommand("rollout", "explain", "release-1");
   assert.match(explanation, new RegExp(`Worst robots for takeover in fleet.*\n.*${canary.robot_id}`));
+
+  await page.setViewportSize({ width: 320, height: 800 });
+  const legend = await page.locator("#chart").getByText("each against its baseline").boundingBox();
+  assert.ok(legend.x + legend.width <= 320, `the legend ends at ${legend.x + legend.width} px`);
+  assert.match(await page.locator("#chart svg").textContent(), /\d\d:\d\d:\d\d [A-Z]{3}/);
   assert.deepEqual(await page.pageErrors(), []);
 });

@@ -113,6 +113,7 @@ test("a slow pause does not close the dialog of a rollback", async () => {
   await openPage("picker");
   const release = await holdRequests("**/pause");
   await submitAction(page, "Pause");
+  assert.equal(await page.locator("#cancel").innerText(), "Close");
   await page.keyboard.press("Escape");
   await page.getByRole("button", { name: "Roll back" }).click();
   release();
@@ -128,7 +129,7 @@ test("a resume does not lift a colleague's later pause", async () => {
   await cluster.runCommand("rollout", "resume", "picker");
   await cluster.runCommand("rollout", "pause", "picker");
   await page.getByRole("button", { name: "Confirm" }).click();
-  await page.getByText("This attempt was refused").waitFor();
+  await page.getByText(/This attempt was refused: .*resume by admin, pause by admin/).waitFor();
   await assertState("picker", "paused");
 });
 
@@ -168,6 +169,9 @@ test("an auditor gets the audit log and no error", async () => {
   page = await signIn(browser, cluster.followerUrl, await cluster.createToken("auditor"));
   await page.getByRole("cell", { name: "fleet.import" }).waitFor();
   assert.ok(await page.locator("#error-banner").isHidden());
+  assert.ok(await page.locator("#audit-note").isHidden());
+  await page.goto(`${cluster.followerUrl}/#/robot/robot-1`);
+  await page.getByText("This link needs the role viewer").waitFor();
 });
 
 test("an unknown robot is not reported as an outage", async () => {

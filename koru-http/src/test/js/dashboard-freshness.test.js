@@ -214,3 +214,36 @@ test("the late rejection of a token does not end the next session", async () => 
   await page.evaluate(() => globalThis.releases.forEach((release) => release()));
   assert.equal(await page.evaluate(() => globalThis.sessionStorage.length), 1);
 });
+
+test("a table that changes keeps the focus and a click in progress", async () => {
+  await openPage("/audit");
+  await page.locator("#audit-entries table").waitFor();
+  const renderRows = (...rows) =>
+    page.evaluate(async (rows) => {
+      const { createMeter, createTable, setContent, showPage } = await import("./dom.js");
+      const { createLink } = await import("./routes.js");
+      const cells = rows.map(([name, share]) => [createLink(name, "robot", name), createMeter("good", share)]);
+      showPage("missing");
+      setContent("missing-text", createTable(["Robot", "Share"], cells));
+    }, rows);
+  const readFocusedText = () => page.evaluate(() => globalThis.document.activeElement.textContent);
+  await renderRows(["first", 0.1], ["second", 0.2], ["third", 0.3]);
+  await page.getByRole("link", { name: "second" }).focus();
+
+  await renderRows(["second", 0.5], ["first", 0.1]);
+  assert.equal(await readFocusedText(), "second");
+  assert.match(await page.locator("#missing-text").innerText(), /^Robot\s+Share\s+second\s+50%\s+first\s+10%\s*$/);
+  assert.equal(
+    await page
+      .locator("#missing-text .good")
+      .first()
+      .evaluate(({ style }) => style.width),
+    "50%",
+  );
+
+  await page.getByRole("link", { name: "first" }).hover();
+  await page.mouse.down();
+  await renderRows(["second", 0.6], ["first", 0.2]);
+  await page.mouse.up();
+  await page.waitForURL("**/#/robot/first");
+});

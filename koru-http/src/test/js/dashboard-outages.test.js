@@ -78,7 +78,11 @@ test("without a majority, the fleet page leads to the rollback of one site", asy
     await page.locator("#scope").selectOption({ label: "Only one site" });
     await page.getByLabel("Site name").fill("site-1");
     await confirmUnsavedRollback(page);
-    await page.getByRole("button", { name: "Cancel" }).click();
+    await page.getByRole("button", { name: "Close" }).click();
+    await page
+      .locator("#action-outcome")
+      .getByText(/rollback of named: (reverting|Outcome unknown)/)
+      .waitFor();
   });
   await waitForRollbacks("named", ["cohort_rollback"]);
   await page
@@ -87,6 +91,28 @@ test("without a majority, the fleet page leads to the rollback of one site", asy
     .waitFor();
   await page.close();
   await cluster.runCommand("rollout", "rollback", "named");
+});
+
+test("the rollback form appears before a read of a frozen controller times out", async () => {
+  const page = await browser.newPage();
+  await page.addInitScript(() => (AbortSignal.timeout = () => new AbortController().signal));
+  await page.route("**/v1/rollouts", () => {});
+  await page.goto(`https://${cluster.addresses[0]}/#picker`);
+  await submitToken(page, cluster.adminToken);
+  await page.getByLabel("Rollout name").waitFor();
+  await page.close();
+});
+
+test("without any controller, the header names no leader and offers a suspension", async () => {
+  const page = await openPage("picker");
+  const summary = page.locator("#cluster-summary");
+  await summary.getByText("Leader").waitFor();
+  await page.route("**/v1/**", (route) => route.abort());
+  await summary.getByText("koru rollout suspend NAME").waitFor();
+  assert.doesNotMatch(await summary.innerText(), /Leader/);
+  await page.unroute("**/v1/**");
+  await summary.getByText("Leader").waitFor();
+  await page.close();
 });
 
 test("one dialog rolls back a site and then the whole rollout", async () => {

@@ -58,6 +58,19 @@ test("the map and the counts follow a probe", { timeout: 400_000 }, async () => 
   });
 });
 
+test("a probe's decision names its metric, scope and numbers", async () => {
+  await page
+    .locator("#timeline li", { hasText: "probe start" })
+    .getByText(/^takeover in .+: canaries \d+.* in .+, controls /)
+    .first()
+    .waitFor();
+  const { items } = await cluster.runCommand("audit", "--action", "rollout.probe");
+  assert.ok(
+    items.some(({ detail }) => /^Metric takeover in .+: /.test(detail)),
+    JSON.stringify(items),
+  );
+});
+
 /** Returns, for each arm, the takeovers that each point of the fleet's chart implies and those that an export has. */
 async function readChartedAndExportedCounts() {
   const { evidence } = await cluster.runCommand("rollout", "explain", "release-1");

@@ -3,7 +3,7 @@
 /** @import {Decision, Grant, RolloutStatus, Selector} from "api-types" */
 import { ApiError, callApi, describeError, hasToken } from "./api.js";
 import { getElement, getInput, setContent, showPage } from "./dom.js";
-import { formatConstant } from "./format.js";
+import { formatConstant, formatTimeOfDay } from "./format.js";
 
 /** @typedef {{name: string, effect: string, isOffered: (rollout: RolloutStatus) => boolean}} Action */
 
@@ -45,7 +45,8 @@ const UNCONDITIONAL_ACTIONS = ["pause", "rollback"];
 
 /** @type {RolloutStatus | undefined} */
 let newestStatus;
-/** @type {{action: string, rolloutName: string} | undefined} */
+// `openOutcome` describes a request that had or may have an effect, and outlasts the dialog.
+/** @type {{action: string, rolloutName: string, openOutcome: string} | undefined} */
 let dialogTarget;
 /** @type {Grant[]} */
 let tokenGrants = [];
@@ -58,6 +59,11 @@ let knownDecisions = [];
 
 const dialog = /** @type {HTMLDialogElement} */ (getElement("confirmation"));
 getElement("cancel").onclick = () => dialog.close();
+dialog.onclose = () => {
+  if (dialogTarget?.openOutcome) {
+    showOutcome(dialogTarget, dialogTarget.openOutcome);
+  }
+};
 getElement("rollback-form").onsubmit = (event) => {
   event.preventDefault();
   openDialog(ROLLBACK, getInput("rollout-name").value.trim());
@@ -96,6 +102,7 @@ function isPermitted(action, rollout) {
 
 /** Closes the dialog, and forgets the rollout of the previous view. */
 export function resetActions() {
+  dialogTarget = undefined;
   dialog.close();
   setContent("action-outcome");
   newestStatus = undefined;
@@ -203,7 +210,7 @@ function renderDialogTitle(action, rolloutName, rollout) {
  * @param {RolloutStatus} [rollout] absent if it cannot be read
  */
 function openDialog({ name: action, effect }, rolloutName, rollout) {
-  const target = { action, rolloutName };
+  const target = { action, rolloutName, openOutcome: "" };
   dialogTarget = target;
   /** @type {Map<string, string>} */
   const idempotencyKeysByBody = new Map();
@@ -213,6 +220,7 @@ function openDialog({ name: action, effect }, rolloutName, rollout) {
   getElement("scope-label").hidden = action !== "rollback";
   getInput("reason").value = "";
   getElement("confirm").toggleAttribute("disabled", false);
+  setContent("cancel", "Cancel");
   setContent("confirmation-error");
   getElement("confirmation-form").onsubmit = async (event) => {
     event.preventDefault();
@@ -225,20 +233,34 @@ function openDialog({ name: action, effect }, rolloutName, rollout) {
     const idempotencyKey = idempotencyKeysByBody.get(JSON.stringify(body)) ?? crypto.randomUUID();
     idempotencyKeysByBody.set(JSON.stringify(body), idempotencyKey);
     getElement("confirm").toggleAttribute("disabled", true);
+    // A request that has been sent cannot be cancelled.
+    setContent("cancel", "Close");
     setContent("confirmation-error");
     setContent("action-outcome");
     const path = `rollouts/${encodeURIComponent(rolloutName)}/${action}`;
-    const failure = await callApi(path, { body, idempotencyKey }).then((status) => {
-      if (status.id === newestStatus?.id) {
-        renderActions(status);
-      }
-      return describeOmissions(status);
-    }, describeFailure);
+    const failure = await callApi(path, { body, idempotencyKey }).then(
+      (status) => {
+        if (status.id === newestStatus?.id) {
+          renderActions(status);
+        }
+        target.openOutcome = describeOmissions(status);
+        return target.openOutcome;
+      },
+      async (error) => {
+        if (error instanceof ApiError && error.refused) {
+          const changes = error.code === "conflict" ? await describeChanges(rolloutName, body.expected_revision) : "";
+          return `This attempt was refused: ${changes || error.message}`;
+        }
+        target.openOutcome = describeOpenOutcome(error);
+        return target.openOutcome;
+      },
+    );
     // By now the dialog can be closed, or belong to another action.
     if (!dialog.open || dialogTarget !== target) {
-      setContent("action-outcome", failure && hasToken() ? `${action} of ${rolloutName}: ${failure}` : "");
+      showOutcome(target, failure);
     } else if (failure) {
       setContent("confirmation-error", failure);
+      setContent("cancel", target.openOutcome ? "Close" : "Cancel");
       getElement("confirm").toggleAttribute("disabled", false);
     } else {
       dialog.close();
@@ -257,14 +279,40 @@ function describeOmissions({ omitted_cohorts: names = [] }) {
     : `Saved, but ${names.length} cohort(s), such as ${names[0]}, keep the model: they have no fallback, or another decision assigns it.`;
 }
 
-/** @param {unknown} error */
-function describeFailure(error) {
-  if (error instanceof ApiError && error.code === "reverting") {
-    return error.message;
-  }
-  const outcome =
-    error instanceof ApiError && error.refused
-      ? "This attempt was refused"
-      : "Outcome unknown; confirming again is safe";
-  return `${outcome}: ${describeError(error)}`;
+/** @param {unknown} error a failure other than a refusal */
+function describeOpenOutcome(error) {
+  return error instanceof ApiError && error.code === "reverting"
+    ? error.message
+    : `Outcome unknown; confirming again is safe: ${describeError(error)}`;
+}
+
+/**
+ * Names the decisions after `revision`. Returns the empty string if there are none, or they cannot be read.
+ * @param {string} rolloutName
+ * @param {number} [revision]
+ */
+async function describeChanges(rolloutName, revision = Infinity) {
+  const olderSequence = knownDecisions.findLast((decision) => decision.revision <= revision)?.sequence ?? 0;
+  /** @type {{items: Decision[]}} */
+  const { items } = await callApi(
+    `decisions?rollout=${encodeURIComponent(rolloutName)}&after_sequence=${olderSequence}`,
+  ).catch(() => ({ items: [] }));
+  const changes = items
+    .filter((decision) => decision.revision > revision)
+    .map(({ kind, actor, reason }) => `${formatConstant(kind)} by ${actor}${reason && ` (${reason})`}`);
+  return changes.length > 0
+    ? `the rollout has changed since this dialog opened: ${changes.join(", ")}. Review it, and open the dialog again.`
+    : "";
+}
+
+/**
+ * Shows the result of an action whose dialog is closed. The time tells it from the rollout's later state.
+ * @param {{action: string, rolloutName: string}} target
+ * @param {string} outcome empty for a success
+ */
+function showOutcome({ action, rolloutName }, outcome) {
+  setContent(
+    "action-outcome",
+    ...(outcome && hasToken() ? [`${formatTimeOfDay(Date.now())}, ${action} of ${rolloutName}: ${outcome}`] : []),
+  );
 }

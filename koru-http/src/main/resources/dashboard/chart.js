@@ -1,15 +1,14 @@
 /** @import {Cohort, Decision, Evidence} from "api-types" */
-import { getTestKey } from "./evidence-view.js";
+import { createElement } from "./dom.js";
+import { getTestKey, TEST_DECISION_KINDS } from "./evidence-view.js";
 import { formatCohort, formatConstant, formatTime, formatTimeOfDay } from "./format.js";
 import { COLOR_CLASSES } from "./rollout-view.js";
 
-const HEIGHT = 206;
-const [LEFT, TOP, BOTTOM] = [56, 34, HEIGHT - 36];
+const HEIGHT = 190;
+const [LEFT, TOP, BOTTOM] = [56, 34, HEIGHT - 20];
 const LABEL_WIDTH = 100;
 
-/** These decisions concern only the test in their evidence. */
-const TEST_DECISION_KINDS = ["probe_start", "probe_clear", "probe_undecided", "page", "alarm"];
-/** These also end the canaries' line of any other metric in their cohorts. */
+/** These decisions also end the canaries' line of any other metric in their cohorts. */
 const COHORT_DECISION_KINDS = ["cohort_rollback", "exclude"];
 
 /** @typedef {{time: number, label: string, className: string}} Marker */
@@ -57,11 +56,19 @@ export function createChart(test, decisions, width) {
     ]),
     createLabel(formatAxisTime(start), LEFT, BOTTOM + 16, "start", "muted"),
     createLabel(formatAxisTime(end), width, BOTTOM + 16, "end", "muted"),
-    createLabel("━ canaries", LEFT - 10, HEIGHT - 4, "start", "active"),
-    createLabel("━ controls, each against its baseline", LEFT + 76, HEIGHT - 4, "start", "muted"),
     ...createMarkers(markers, toX),
     createLine("control_ratio", "muted"),
     createLine("canary_ratio", "active"),
+  );
+}
+
+/** The legend is outside the SVG image, so that it wraps on a narrow screen. */
+export function createLegend() {
+  return createElement(
+    "p",
+    "caption",
+    createElement("span", "active", "━ canaries"),
+    " ━ controls, each against its baseline",
   );
 }
 

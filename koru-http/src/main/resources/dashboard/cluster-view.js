@@ -1,5 +1,5 @@
 /** @import {ClusterStatus, Stamp} from "api-types" */
-import { addOrigins, fetchForView } from "./api.js";
+import { addOrigins, fetchForView, isOutage } from "./api.js";
 import { createElement, createTable, setContent } from "./dom.js";
 import { formatAge, formatCount } from "./format.js";
 
@@ -20,7 +20,17 @@ export function getAppliedStamp() {
 export function pollCluster(signal, handleRestore) {
   const refresh = async () => {
     /** @type {ClusterStatus} */
-    const cluster = await fetchForView("cluster", signal);
+    const cluster = await fetchForView("cluster", signal).catch((error) => {
+      // Any running controller answers this request, also without a majority.
+      if (isOutage(error) && !signal.aborted) {
+        setContent(
+          "cluster-summary",
+          "No controller answers. To revert without one: ",
+          createElement("code", "", "koru rollout suspend NAME"),
+        );
+      }
+      throw error;
+    });
     addOrigins(
       cluster.nodes
         .filter(({ node }) => node.roles?.includes("controller"))

@@ -29,7 +29,8 @@ export function createElement(tag, className, ...children) {
 }
 
 /**
- * Replaces the children of an element unless they are unchanged, which preserves focus and text selection.
+ * Sets the children of an element. It keeps the nodes that it can, which preserves the focus, a text selection and a
+ * click in progress. The children must have no event listeners.
  * @param {string} id
  * @param {Content[]} children
  */
@@ -37,8 +38,66 @@ export function setContent(id, ...children) {
   const element = getElement(id);
   const updated = /** @type {HTMLElement} */ (element.cloneNode());
   updated.append(...children);
-  if (!updated.isEqualNode(element)) {
-    element.replaceChildren(...updated.childNodes);
+  const focused = element.contains(document.activeElement) ? document.activeElement : null;
+  updateChildren(element, updated);
+  if (focused && !focused.isConnected) {
+    // Its row has moved.
+    const successor = [...element.querySelectorAll(focused.tagName)].find((other) => hasSameIdentity(other, focused));
+    /** @type {HTMLElement | undefined} */ (successor)?.focus({ preventScroll: true });
+  }
+}
+
+/**
+ * A link or button is never reused for another target.
+ * @param {Node} first
+ * @param {Node} second
+ */
+function hasSameIdentity(first, second) {
+  return first instanceof Element && second instanceof Element
+    ? first.tagName === second.tagName &&
+        ["href", "value"].every((name) => first.getAttribute(name) === second.getAttribute(name))
+    : first.nodeType === second.nodeType;
+}
+
+/**
+ * Makes the children of `element` equal to those of `updated`, which can lose some.
+ * @param {Element} element
+ * @param {Element} updated
+ */
+function updateChildren(element, updated) {
+  const currentNodes = [...element.childNodes];
+  const updatedNodes = [...updated.childNodes];
+  currentNodes.slice(updatedNodes.length).forEach((node) => node.remove());
+  updatedNodes.forEach((node, index) => {
+    const current = currentNodes.at(index);
+    if (!current) {
+      element.append(node);
+    } else if (current.isEqualNode(node)) {
+      return;
+    } else if (current instanceof HTMLElement && node instanceof HTMLElement && hasSameIdentity(current, node)) {
+      updateAttributes(current, node);
+      updateChildren(current, node);
+    } else {
+      current.replaceWith(node);
+    }
+  });
+}
+
+/**
+ * @param {HTMLElement} element
+ * @param {HTMLElement} updated
+ */
+function updateAttributes(element, updated) {
+  for (const name of new Set([...element.getAttributeNames(), ...updated.getAttributeNames()])) {
+    const value = updated.getAttribute(name);
+    if (value === null) {
+      element.removeAttribute(name);
+    } else if (name === "style") {
+      // The content security policy forbids setting the attribute.
+      element.style.cssText = value;
+    } else {
+      element.setAttribute(name, value);
+    }
   }
 }
 

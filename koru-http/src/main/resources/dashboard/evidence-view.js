@@ -8,9 +8,28 @@ const MAX_ROW_COUNT = 100;
 /** A test with at least this share of the rollback threshold is listed before the fleet-wide tests. */
 const NOTABLE_EVIDENCE = 0.01;
 
+/** These decisions concern only the test in their evidence, which their reason does not name. */
+export const TEST_DECISION_KINDS = ["probe_start", "probe_clear", "probe_undecided", "page", "alarm"];
+
 /** @param {Evidence} test */
 export function getTestKey(test) {
   return JSON.stringify([test.metric, test.scope, test.scope_name]);
+}
+
+/**
+ * Returns the metric, the scope and the numbers of a test, in one line.
+ * @param {Evidence} test
+ */
+export function summarizeTest(test) {
+  const canaries = formatLevel(test.canary_value, test.canary_event_count, test.canary_exposure_seconds);
+  const controls = formatLevel(test.control_value, test.control_event_count, test.control_exposure_seconds);
+  const ratio = test.rate_ratio === null ? "" : `, ratio ${formatRatio(test.rate_ratio)}`;
+  return `${formatConstant(test.metric)} in ${test.scope_name || "the fleet"}: canaries ${canaries}, controls ${controls}${ratio}`;
+}
+
+/** @type {(value: number | null, eventCount: number, exposureSeconds: number) => string} */
+function formatLevel(value, eventCount, exposureSeconds) {
+  return value === null ? `${formatValue(eventCount)} in ${formatSeconds(exposureSeconds)}` : formatValue(value);
 }
 
 /**
@@ -78,8 +97,7 @@ function createCells(test) {
 
 /** @type {(value: number | null, eventCount: number, exposureSeconds: number, baseline: number | null) => HTMLElement} */
 function createArmCell(value, eventCount, exposureSeconds, baseline) {
-  const level = value === null ? `${formatValue(eventCount)} in ${formatSeconds(exposureSeconds)}` : formatValue(value);
-  return createDetailedCell(level, formatBaseline(baseline));
+  return createDetailedCell(formatLevel(value, eventCount, exposureSeconds), formatBaseline(baseline));
 }
 
 /** @param {Evidence} test */

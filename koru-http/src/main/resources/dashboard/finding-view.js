@@ -1,6 +1,6 @@
 /** @import {Cohort, Contribution, Decision, Evidence, Explanation, WorstRobot} from "api-types" */
 import { fetchForView, isUnknownName } from "./api.js";
-import { createChart, selectDecisions } from "./chart.js";
+import { createChart, createLegend, selectDecisions } from "./chart.js";
 import { createElement, createFigure, createTable, getElement, setContent } from "./dom.js";
 import { getTestKey, rankTests } from "./evidence-view.js";
 import {
@@ -77,9 +77,12 @@ export class FindingView {
       setContent("finding-figures", ...createFigures(test));
       setContent(
         "chart",
-        test.series.length > 0
-          ? createChart(test, selectDecisions(test, this.#decisions, this.#cohorts), getElement("chart").clientWidth)
-          : "",
+        ...(test.series.length > 0
+          ? [
+              createChart(test, selectDecisions(test, this.#decisions, this.#cohorts), getElement("chart").clientWidth),
+              createLegend(),
+            ]
+          : []),
         ...test.notes.map((note) => createElement("p", "caption", note)),
       );
       setContent(

@@ -48,7 +48,7 @@ export function formatTime(time) {
 
 /** @param {string | number} time */
 export function formatTimeOfDay(time) {
-  return new Date(time).toLocaleTimeString(undefined, { hourCycle: "h23" });
+  return new Date(time).toLocaleTimeString(undefined, { timeStyle: "long", hourCycle: "h23" });
 }
 
 /** @param {number} ratio */

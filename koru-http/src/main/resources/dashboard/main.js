@@ -41,7 +41,7 @@ function openView() {
   view = new AbortController();
   const { signal } = view;
   resetActions();
-  getElement("error-banner").hidden = true;
+  getElement("error-banner").hidden = getElement("audit-note").hidden = true;
   getElement("sign-in").hidden = hasToken();
   ["application", "identity", "sign-out"].forEach((id) => (getElement(id).hidden = !hasToken()));
   if (!hasToken()) {
@@ -50,6 +50,8 @@ function openView() {
   const isLimited = identity !== undefined && !VIEWING_ROLES.includes(identity.role);
   document.body.classList.toggle("limited", isLimited);
   if (identity?.role === "auditor") {
+    const [page, name] = parseRoute();
+    getElement("audit-note").hidden = page === "audit" || (page === "rollout" && !name);
     showPage("audit");
     openAuditPage(signal);
   } else if (isLimited) {

@@ -14,6 +14,8 @@ import { renderProgress } from "./progress-view.js";
 import { renderLabels, renderRolloutList, renderStatus, renderTimeline } from "./rollout-view.js";
 import { createLink } from "./routes.js";
 
+const ROLLBACK_OFFER_DELAY_MILLIS = 3000;
+
 const cohortMap = new CohortMap();
 
 /**
@@ -26,20 +28,29 @@ export function pollRollouts(signal, name) {
   let selected;
   /** @type {number[]} */
   let revisions = [];
-  /** @param {unknown} error */
-  const offerRollback = (error) => {
-    if (isOutage(error) && !signal.aborted && !selected) {
+  const offerRollback = () => {
+    if (!signal.aborted && !selected) {
       if (name !== null) {
         showRollbackForm(name);
       } else if (!getElement("rollout-list").hasChildNodes()) {
         setContent("rollout-list", createLink("Roll back by name", "rollout", ""));
       }
     }
+  };
+  // A frozen controller delays the failure of a read until its timeout.
+  const offerTimer = setTimeout(offerRollback, ROLLBACK_OFFER_DELAY_MILLIS);
+  /** @param {unknown} error */
+  const handleFailure = (error) => {
+    if (isOutage(error)) {
+      offerRollback();
+    }
     throw error;
   };
   const refresh = async () => {
     /** @type {{items: RolloutStatus[]}} */
-    const { items: rollouts } = await fetchForView("rollouts", signal).catch(offerRollback);
+    const { items: rollouts } = await fetchForView("rollouts", signal)
+      .catch(handleFailure)
+      .finally(() => clearTimeout(offerTimer));
     const rollout =
       name === "" ? rollouts.at(-1) : rollouts.find((candidate) => [candidate.name, candidate.id].includes(name ?? ""));
     revisions = rollouts.map(({ revision }) => revision);

@@ -1,5 +1,6 @@
 /** @import {Decision, RolloutStatus} from "api-types" */
 import { createElement, createFigure, setContent } from "./dom.js";
+import { summarizeTest, TEST_DECISION_KINDS } from "./evidence-view.js";
 import { formatAge, formatConstant, formatCount, formatQuantity, formatTime, toComponentParameter } from "./format.js";
 import { createLink } from "./routes.js";
 
@@ -165,6 +166,9 @@ export function renderTimeline(decisions) {
       createBadge(decision.kind),
       ` by ${decision.actor}, stage ${decision.stage}${cohorts}`,
       createElement("div", "muted", formatTime(decision.saved_at) + (decision.reason && `: ${decision.reason}`)),
+      ...(TEST_DECISION_KINDS.includes(decision.kind) ? decision.evidence : []).map((test) =>
+        createElement("div", "muted", summarizeTest(test)),
+      ),
     );
   });
   setContent("timeline", ...items);

@@ -17,10 +17,7 @@ final class EvidenceText {
 
     static String summarizeEvidence(Evidence evidence) {
         StringJoiner text = new StringJoiner(" ");
-        String scope = evidence.scope() == Evidence.Scope.FLEET
-                ? evidence.scopeName().isEmpty() ? "the fleet" : "the cohorts with label " + evidence.scopeName()
-                : Json.formatEnum(evidence.scope()).replace('_', ' ') + " " + evidence.scopeName();
-        text.add("Metric " + evidence.metric() + " is worse on the candidate in " + scope + ":");
+        text.add("Metric " + evidence.metric() + " is worse on the candidate in " + describeScope(evidence) + ":");
         text.add(formatArm(
                         evidence.canaryValue(),
                         evidence.canaryEventCount(),
@@ -67,6 +64,12 @@ final class EvidenceText {
 
     private static String formatRatio(double ratio) {
         return String.format(Locale.ROOT, ratio < 10 ? "%.2f" : "%.0f", ratio);
+    }
+
+    static String describeScope(Evidence evidence) {
+        return evidence.scope() == Evidence.Scope.FLEET
+                ? evidence.scopeName().isEmpty() ? "the fleet" : "the cohorts with label " + evidence.scopeName()
+                : Json.formatEnum(evidence.scope()).replace('_', ' ') + " " + evidence.scopeName();
     }
 
     private static String formatArm(

@@ -1,6 +1,7 @@
 package dev.koru.controller.gate;
 
 import dev.koru.api.rollout.Decision;
+import dev.koru.api.rollout.Evidence;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RollBack;
@@ -24,7 +25,7 @@ final class GateCommands {
     }
 
     /** Returns the command of {@code step}. The audit log gets the start of a stage or swap, and the start and end of a probe. */
-    static Command.Builder describeStep(RolloutRecord rollout, GateStep step) {
+    static Command.Builder describeStep(ControllerState state, RolloutRecord rollout, GateStep step) {
         String stage = "Stage " + (rollout.getStageIndex() + 1);
         if (step.hasAdvance() && step.getAdvance().getStageIndex() == rollout.getStageIndex()) {
             return createDecision(
@@ -47,9 +48,18 @@ final class GateCommands {
                                     ? "rollout.swap"
                                     : "rollout.probe",
                             rollout.getName(),
-                            notice.getMessage())));
+                            describeNotice(state, notice))));
         }
         return command;
+    }
+
+    /** The message alone is the same for the probes of different metrics and scopes. */
+    private static String describeNotice(ControllerState state, GateStep.Notice notice) {
+        if (notice.getEvidence().equals(notice.getEvidence().getDefaultInstanceForType())) {
+            return notice.getMessage();
+        }
+        Evidence test = new EvidenceDescriber(state.getInventory().getTable()).describeEvidence(notice.getEvidence());
+        return "Metric %s in %s: %s".formatted(test.metric(), EvidenceText.describeScope(test), notice.getMessage());
     }
 
     /** Returns whether {@code step} gives the model to further cohorts, so that a pause which precedes it must prevent it. */

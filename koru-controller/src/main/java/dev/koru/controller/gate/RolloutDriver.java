@@ -171,7 +171,7 @@ final class RolloutDriver implements AutoCloseable {
         if (GateCommands.widensExposure(gate.getRollout(), step)) {
             stepCommand.setExpectedRevision(gate.getRollout().getRevision());
         }
-        proposeStep(GateCommands.describeStep(gate.getRollout(), step)
+        proposeStep(GateCommands.describeStep(gate.getState(), gate.getRollout(), step)
                 .setStepRollout(stepCommand)
                 .build());
     }
