@@ -11,8 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
@@ -40,8 +42,11 @@ class ComponentsIT {
     private static final double GOOD_GAIN = 2.0;
     private static final double BAD_GAIN = 3.0;
 
-    /** About one draw in fifty overlaps the other canaries so much that a probe must decide. See journal/component-blame.md. */
+    /** The first seed that a rollout tries. Any value does. */
     private static final long SEED_OFFSET = Long.getLong("seedOffset", 0);
+
+    /** Of 9 canaries. Where two rollouts share nearly all, only a probe can tell them apart, and it switches both components. */
+    private static final Set<Integer> SHARED_CANARY_COUNTS = Set.of(4, 5);
 
     @TempDir
     Path directory;
@@ -50,6 +55,9 @@ class ComponentsIT {
 
     /** By the text with which a control process logs the model. */
     private final Map<String, String> modelNames = new TreeMap<>();
+
+    /** The cohorts of the latest first stage, by component. */
+    private final Map<String, Set<Integer>> canaryIdsByComponent = new TreeMap<>();
 
     private List<String> robotIds;
     private LocalCluster servers;
@@ -170,15 +178,30 @@ class ComponentsIT {
                 .formatted(file, formatName(component, version), component, options));
     }
 
+    /** Uses the first seed whose canaries are about half of those of each other component. */
     private void startRollout(String component, int version, double gain) throws IOException {
         registerModel(component, version, gain, "");
-        Path file = Files.writeString(directory.resolve("rollout.yaml"), """
-                name: %1$s
-                model: %1$s
-                seed: %2$d
-                stages: [{percent: 50, min_soak_seconds: 40}, {percent: 100, min_soak_seconds: 5}]
-                """.formatted(
-                        formatName(component, version), SEED_OFFSET + modelNames.size()));
+        canaryIdsByComponent.remove(component);
+        Path file = directory.resolve("rollout.yaml");
+        for (long seed = SEED_OFFSET + modelNames.size(); !canaryIdsByComponent.containsKey(component); seed++) {
+            Files.writeString(file, """
+                    name: %1$s
+                    model: %1$s
+                    seed: %2$d
+                    stages: [{percent: 50, min_soak_seconds: 40}, {percent: 100, min_soak_seconds: 5}]
+                    """.formatted(formatName(component, version), seed));
+            Set<Integer> canaryIds = new HashSet<>();
+            runCommand("rollout plan --json " + file)
+                    .parseJson()
+                    .findValue("added_cohort_ids")
+                    .forEach(cohortId -> canaryIds.add(cohortId.asInt()));
+            if (canaryIdsByComponent.values().stream()
+                    .map(otherIds ->
+                            (int) otherIds.stream().filter(canaryIds::contains).count())
+                    .allMatch(SHARED_CANARY_COUNTS::contains)) {
+                canaryIdsByComponent.put(component, canaryIds);
+            }
+        }
         runCommand("rollout start " + file);
     }
 
