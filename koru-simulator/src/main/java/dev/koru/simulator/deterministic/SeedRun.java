@@ -39,7 +39,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One seed: a safety phase with random commands under random faults, then a liveness phase, then the history check. A {@link StaleRevertRun} with the same seed follows, for every third seed a {@link RestoreRun}, for every fourth a {@link SiteOutageRun}, for every fifth a {@link GateCountRun}, and for every sixth a {@link LabeledStageRun}. Every fourth seed repeats its own run and its restore with three components. Every eighth repeats its own run with {@link VirtualHolds}, and another eighth with {@link VirtualDownloads}. */
+/** One seed: a safety phase with random commands under random faults, then a liveness phase, then the history check. A {@link StaleRevertRun} with the same seed follows, for every third seed a {@link RestoreRun}, for every fourth a {@link SiteOutageRun}, for every fifth a {@link GateCountRun}, and for every sixth a {@link LabeledStageRun}. Every fourth seed repeats its own run and its restore with three components. Every eighth repeats its own run with {@link VirtualHolds}, and another eighth with {@link VirtualDownloads}. A third eighth repeats it with {@link VirtualTeams}. */
 public final class SeedRun {
     private static final Logger LOG = LoggerFactory.getLogger(SeedRun.class);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
@@ -49,6 +49,7 @@ public final class SeedRun {
     private static final int REPLACEMENT_SEED_INTERVAL = 2;
     private static final int HOLD_SEED_INTERVAL = 8;
     private static final int DOWNLOAD_SEED_INTERVAL = 8;
+    private static final int TEAM_SEED_INTERVAL = 8;
     private static final int REGION_SEED_INTERVAL = 3;
     private static final int RESTORE_SEED_INTERVAL = 3;
     private static final int GATE_COUNT_SEED_INTERVAL = 5;
@@ -77,6 +78,7 @@ public final class SeedRun {
     private Optional<VirtualRequirements> requirements = Optional.empty();
     private Optional<VirtualHolds> holds = Optional.empty();
     private Optional<VirtualDownloads> downloads = Optional.empty();
+    private Optional<VirtualTeams> teams = Optional.empty();
 
     private SeedRun(long seed, List<String> otherComponents) throws IOException {
         this.seed = seed;
@@ -125,6 +127,9 @@ public final class SeedRun {
             if (seed % DOWNLOAD_SEED_INTERVAL == 7) {
                 otherFailures.addAll(runWithDownloads(seed).failures());
             }
+            if (seed % TEAM_SEED_INTERVAL == 3) {
+                otherFailures.addAll(runWithTeams(seed).failures());
+            }
             return run.checkHistory(faults, otherFailures);
         } catch (IOException | RuntimeException | AssertionError e) {
             LOG.info("Seed {} failed", seed, e);
@@ -161,6 +166,15 @@ public final class SeedRun {
         return run.checkHistory(faults, List.of());
     }
 
+    static SeedResult runWithTeams(long seed) throws IOException {
+        LOG.info("Repeating seed {} with scoped tokens", seed);
+        SeedRun run = new SeedRun(seed, OTHER_COMPONENTS);
+        run.teams = Optional.of(new VirtualTeams(run.simulation, run.client, run.operators));
+        FaultSchedule faults = run.runSafetyPhase();
+        run.runLivenessPhase();
+        return run.checkHistory(faults, List.of());
+    }
+
     /** A prefetch waits for the end of its cohort's rollout or probe, so a good model must have been promoted. */
     private void prefetchOnAllRobots(VirtualDownloads present) {
         retryCommand("start a prefetch", () -> present.prefetchNextModel(new PrefetchRequest(null, null, false)));
@@ -188,6 +202,7 @@ public final class SeedRun {
             // Many faults then outlast it, so the leader replaces replicas during the others.
             retryCommand("shorten the node failure timeout", () -> operator.setNodeFailureTimeout(10));
         }
+        teams.ifPresent(present -> retryCommand("create the tokens", present::createTokens));
         fleet.startRobots(
                 cluster.listGatewayAddresses(),
                 rotation.map(VirtualRotation::getRobotVerifier).orElse(SharedCredentials.VERIFIER));
@@ -212,6 +227,7 @@ public final class SeedRun {
                 chooseOperator().issueRandomCommand();
                 holds.ifPresent(VirtualHolds::issueRandomCommand);
                 downloads.ifPresent(VirtualDownloads::issueRandomCommand);
+                teams.ifPresent(VirtualTeams::issueRandomCommand);
                 rotation.filter(present -> random.nextBoolean()).ifPresent(VirtualRotation::tryAdvance);
             } catch (ApiException e) {
                 LOG.info("A command failed at {} ms: {}", simulation.getTimeMillis(), e.getMessage());
@@ -302,6 +318,7 @@ public final class SeedRun {
             each.findActiveRollout().ifPresent(each::rollBack);
             models.put(each, each.startRollout(false));
         }));
+        teams.ifPresent(present -> retryCommand("enforce the scopes of the tokens", present::sendEveryRequest));
         models.forEach(this::promoteOnAllRobots);
         downloads.ifPresent(this::prefetchOnAllRobots);
         models.forEach(this::rollBackOnAllRobots);
@@ -432,6 +449,12 @@ public final class SeedRun {
                 .mapToLong(ReportTotals.RobotTotals::reportCount)
                 .sum();
         waitUntil("export " + storedCount + " reports", RECOVERY_TIMEOUT, () -> countExportedReports() == storedCount);
+        ReportTotals fleetTotals = client.call(api -> api.reports().getTotals(new TotalsQuery(null, false)));
+        operators.forEach(each -> retryCommand(
+                "export the exposure",
+                () -> failures.addAll(new ExposureCheck(client)
+                        .findViolations(Components.toDisplayName(each.getComponent()), fleetTotals, endMillis))));
+        teams.ifPresent(present -> failures.addAll(present.findViolations(decisions)));
         decisions.forEach(decision -> LOG.info("{}", decision));
         return new SeedResult(
                 seed,
