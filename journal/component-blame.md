@@ -88,7 +88,7 @@ With `koru gate evaluate`, at `bf786676` and seed 5103:
 
 ## Whether `ComponentsIT` holds for any seed
 
-It does not. In 1,000 trials of `small-fleet`, 17 draws overlapped so much that a probe had to decide, which switches the harmless components too. No harmless one was rolled back.
+It did not, until it [selected its seeds](reproducers.md#componentsit-and-its-seed). In 1,000 trials of `small-fleet`, 17 draws overlapped so much that a probe had to decide, which switches the harmless components too. No harmless one was rolled back.
 A further 11% had a probe of throughput, but so had 43 of 400 trials without harm: simulated picks are random, and the stage has 40 s. On real processes it passed with its own seeds and with `-DseedOffset=7100`.
 
 ## The seeded simulation
