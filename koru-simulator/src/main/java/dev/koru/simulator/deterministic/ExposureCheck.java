@@ -49,9 +49,9 @@ record ExposureCheck(VirtualClient client) {
 
     private Map<String, Figures> compareWindow(String component, @Nullable Instant from, List<String> violations) {
         Map<String, Figures> summed =
-                readSums(new ReportQuery(null, null, from, null, false, null, SUM_PAGE_SIZE, component));
-        Map<String, Figures> exported =
-                readExport(new ReportQuery(null, null, from, null, false, null, Validation.MAX_PAGE_SIZE, component));
+                readSums(new ReportQuery(null, null, from, null, false, null, SUM_PAGE_SIZE, component, null));
+        Map<String, Figures> exported = readExport(
+                new ReportQuery(null, null, from, null, false, null, Validation.MAX_PAGE_SIZE, component, null));
         if (!summed.equals(exported)) {
             violations.add("the exposure of %s from %s is %s, but the export has %s"
                     .formatted(component, from, summed, exported));
