@@ -57,3 +57,8 @@ It then passed with that offset. The slow decision is a known issue.
 Seed 11 fails with either mutation of `ComponentScope`, and with a `SegmentSummer` that loses 1 ms of each report. The simulation does not render or sign a report: `RolloutReportIT` does.
 
 The first versions failed seeds 3, 19 and 27 by their own fault: they sent requests to a node that was down for good, and created the tokens between the robots' start and the installation of their components.
+
+## A chart test that failed
+
+"The chart agrees with an export" of `watch.test.js` passed once at `cb05de8f`, and failed twice after `8ea9ca9f`, once without the dashboard changes above.
+The canaries' line implied 55.5 events for 83, and 53.4 for 81. That commit changed the chart's baseline, but the failure was not bisected.
