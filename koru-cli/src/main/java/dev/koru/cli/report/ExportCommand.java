@@ -1,5 +1,8 @@
 package dev.koru.cli.report;
 
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
 import dev.koru.api.Validation;
 import dev.koru.api.report.StoredReport;
 import dev.koru.cli.common.ConnectionOptions;
@@ -97,13 +100,20 @@ final class ExportCommand implements Callable<Integer> {
                             query,
                             rows -> writePage(ReportPager.convertArchivedReports(rows, query.getComponent()), writer)));
         } else {
-            for (Iterator<List<StoredReport>> pages =
-                            filter.streamPages(connection.connect(), PAGE_SIZE).iterator();
-                    pages.hasNext(); ) {
-                writePage(pages.next(), writer);
-            }
+            writePages(filter.streamPages(connection.connect(), PAGE_SIZE).iterator(), writer);
         }
         writer.finishFile();
+    }
+
+    /** Fetches each page while the previous one is written. */
+    private void writePages(Iterator<List<StoredReport>> pages, RowWriter<StoredReport> writer) throws IOException {
+        Supplier<Optional<List<StoredReport>>> fetcher =
+                () -> pages.hasNext() ? Optional.of(pages.next()) : Optional.empty();
+        for (Optional<List<StoredReport>> page = fetcher.get(); page.isPresent(); ) {
+            CompletableFuture<Optional<List<StoredReport>>> next = CompletableFuture.supplyAsync(fetcher);
+            writePage(page.get(), writer);
+            page = next.join();
+        }
     }
 
     private void writePage(List<StoredReport> reports, RowWriter<StoredReport> writer) throws IOException {

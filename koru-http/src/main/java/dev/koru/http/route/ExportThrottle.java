@@ -13,14 +13,19 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Makes any number of exports cost about as much as one: it produces one page at a time, and then pauses for as long as
- * that page took. A single client spends that pause on the page itself. Thread-safe.
+ * that page took. A single client spends that pause on the page itself. Idle time counts toward later pauses, up to
+ * {@link #MAX_CREDIT_NANOS}, so a short query whose pages take longer to find than to send has none. Thread-safe.
  */
 final class ExportThrottle {
     /** A page that took longer was waiting, not computing. */
     private static final long MAX_PAUSE_NANOS = Duration.ofMillis(500).toNanos();
 
+    private static final long MAX_CREDIT_NANOS = Duration.ofSeconds(3).toNanos();
+
     private final Lock lock = new ReentrantLock(true);
-    private long nextStartNanos = System.nanoTime();
+
+    /** A time in the past is a credit. */
+    private long nextStartNanos = System.nanoTime() - MAX_CREDIT_NANOS;
 
     /** Retains each write as its own array. */
     static final class ChunkedOutput extends OutputStream {
@@ -61,7 +66,9 @@ final class ExportThrottle {
             long startNanos = System.nanoTime();
             ChunkedOutput output = new ChunkedOutput();
             Json.MAPPER.writeValue(output, reader.readPage());
-            nextStartNanos = System.nanoTime() + Math.min(MAX_PAUSE_NANOS, System.nanoTime() - startNanos);
+            long endNanos = System.nanoTime();
+            long creditNanos = Math.min(MAX_CREDIT_NANOS, startNanos - nextStartNanos);
+            nextStartNanos = endNanos + Math.min(MAX_PAUSE_NANOS, endNanos - startNanos) - creditNanos;
             return output;
         } finally {
             lock.unlock();

@@ -21,6 +21,7 @@ public final class CohortResolver {
     private final Map<String, Moves> movesByRobot;
     private final Map<Integer, CohortPeriod> periodsByCohort = new HashMap<>();
     private final Map<String, Integer> cohortIdsByRobot = new HashMap<>();
+    private final Map<Integer, List<CohortPeriod>> unmovedPeriodsByCohort = new HashMap<>();
     private final Map<String, List<CohortPeriod>> periodsByRobot = new HashMap<>();
 
     /** A robot's stays in the cohorts that splits and restores have taken from the partition, and its departures. */
@@ -107,10 +108,17 @@ public final class CohortResolver {
             indexInventory();
         }
         Moves moves = movesByRobot.getOrDefault(robotName, Moves.NONE);
+        int currentCohortId = cohortIdsByRobot.getOrDefault(robotName, -1);
+        return movesByRobot.containsKey(robotName)
+                ? listPeriodsAfterMoves(moves, currentCohortId)
+                : unmovedPeriodsByCohort.computeIfAbsent(currentCohortId, id -> listPeriodsAfterMoves(moves, id));
+    }
+
+    private List<CohortPeriod> listPeriodsAfterMoves(Moves moves, int currentCohortId) {
         List<CohortPeriod> periods = new ArrayList<>(moves.formerPeriods());
         periods.addAll(listPeriods(
                 moves.departures(),
-                cohortIdsByRobot.getOrDefault(robotName, -1),
+                currentCohortId,
                 Long.MAX_VALUE,
                 cohortId -> Optional.ofNullable(periodsByCohort.get(cohortId))));
         periods.sort(Comparator.comparingLong(CohortPeriod::getEndEpochMillis));

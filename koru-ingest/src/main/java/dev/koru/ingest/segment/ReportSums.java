@@ -2,10 +2,10 @@ package dev.koru.ingest.segment;
 
 import dev.koru.ingest.encoding.ByteReader;
 import dev.koru.ingest.encoding.ByteWriter;
-import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.MetricKey;
 import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.MetricTag;
+import dev.koru.protocol.report.ReportCursor.FixedFields;
 import dev.koru.protocol.report.ValueCodec;
 import dev.koru.protocol.wire.MetricTotal;
 import dev.koru.protocol.wire.ReportCounts;
@@ -167,15 +167,15 @@ final class ReportSums implements ReadingDecoder.Consumer {
     }
 
     private void addReport(RowCursor cursor) {
-        HealthReport report = cursor.getReport();
+        FixedFields report = cursor.getReport();
         counts[REPORTS] += cursor.isPosted() ? 0 : 1;
         counts[LATE_REPORTS] += cursor.isLate() ? 1 : 0;
-        counts[WORKING_MILLIS] += report.working() ? report.intervalMillis() : 0;
-        counts[STUCK_EVENTS] += report.stuckCount();
-        counts[SAFETY_STOPS] += report.safetyStopCount();
-        counts[TAKEOVERS] += report.takeoverCount();
-        counts[PICK_FAILURES] += report.pickFailureCount();
-        counts[PICK_ATTEMPTS] += report.pickAttemptCount();
+        counts[WORKING_MILLIS] += report.working ? report.intervalMillis : 0;
+        counts[STUCK_EVENTS] += report.stuckCount;
+        counts[SAFETY_STOPS] += report.safetyStopCount;
+        counts[TAKEOVERS] += report.takeoverCount;
+        counts[PICK_FAILURES] += report.pickFailureCount;
+        counts[PICK_ATTEMPTS] += report.pickAttemptCount;
         minEndMillis = Math.min(minEndMillis, cursor.getEndMillis());
         maxEndMillis = Math.max(maxEndMillis, cursor.getEndMillis());
         arrivalMillis = cursor.getArrivalMillis();

@@ -3,9 +3,10 @@ package dev.koru.ingest.segment;
 import dev.koru.ingest.encoding.ByteReader;
 import dev.koru.ingest.encoding.Compression;
 import dev.koru.ingest.proto.SegmentColumns;
-import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.ReportCursor;
+import dev.koru.protocol.report.ReportCursor.FixedFields;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -36,9 +37,8 @@ final class RowCursor {
     private long lastEndMillis;
 
     /** The fixed fields of the current row's reports. */
-    private HealthReport[] reports = new HealthReport[1];
+    private FixedFields[] reports = {};
 
-    private boolean[] readingFlags = new boolean[1];
     private int itemCount;
     private int itemIndex = -1;
     private long endMillis;
@@ -81,8 +81,8 @@ final class RowCursor {
             }
             itemIndex++;
             if (!isGap()) {
-                hasUnreadReadings = readingFlags[itemIndex];
-                endMillis += reports[itemIndex].intervalMillis();
+                hasUnreadReadings = reports[itemIndex].hasReading;
+                endMillis += reports[itemIndex].intervalMillis;
             }
             if (skipCount == 0) {
                 return true;
@@ -123,8 +123,8 @@ final class RowCursor {
         return isGap() ? BlockShape.getReportCount(shape) : 0;
     }
 
-    /** Returns the current report without its readings. It must not be a gap. */
-    HealthReport getReport() {
+    /** Returns the current report without its readings. It must not be a gap. The next row overwrites the result. */
+    FixedFields getReport() {
         return reports[itemIndex];
     }
 
@@ -177,14 +177,14 @@ final class RowCursor {
     /** A row has the end time of its last report, so the earlier ones are dated backwards from it. */
     private void decodeReports(int reportCount) {
         if (reportCount > reports.length) {
-            reports = new HealthReport[reportCount];
-            readingFlags = new boolean[reportCount];
+            reports = new FixedFields[reportCount];
+            Arrays.setAll(reports, index -> new FixedFields());
         }
         endMillis = lastEndMillis;
         for (int index = 0; index < reportCount; index++) {
-            reports[index] = columns.reports.readFixedFields();
-            readingFlags[index] = columns.reports.hasReading();
-            endMillis -= reports[index].intervalMillis();
+            columns.reports.advanceReport();
+            columns.reports.copyFixedFields(reports[index]);
+            endMillis -= reports[index].intervalMillis;
         }
         itemCount = Math.max(1, reportCount);
         itemIndex = -1;

@@ -1,7 +1,7 @@
 package dev.koru.ingest.segment;
 
-import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.ReportCodec;
+import dev.koru.protocol.report.ReportCursor.FixedFields;
 import dev.koru.protocol.wire.StoredReport;
 import java.io.IOException;
 import java.util.Arrays;
@@ -77,14 +77,14 @@ public final class SegmentReader implements Iterator<StoredReport> {
     }
 
     private void addReport(StoredReport.Builder stored) {
-        HealthReport report = cursor.getReport();
-        stored.setIntervalMillis(report.intervalMillis())
-                .setWorking(report.working())
-                .setStuckCount(report.stuckCount())
-                .setSafetyStopCount(report.safetyStopCount())
-                .setTakeoverCount(report.takeoverCount())
-                .setPickFailureCount(report.pickFailureCount())
-                .setPickAttemptCount(report.pickAttemptCount());
+        FixedFields report = cursor.getReport();
+        stored.setIntervalMillis(report.intervalMillis)
+                .setWorking(report.working)
+                .setStuckCount(report.stuckCount)
+                .setSafetyStopCount(report.safetyStopCount)
+                .setTakeoverCount(report.takeoverCount)
+                .setPickFailureCount(report.pickFailureCount)
+                .setPickAttemptCount(report.pickAttemptCount);
         cursor.readReadings((tag, code, zeroMask) -> ReportCodec.decodeReadings(
                 cursor.getStream().metricNames(),
                 tag,

@@ -24,6 +24,18 @@ public final class ReportCursor {
     private int readingCode;
     private int zeroMask;
 
+    /** A reusable copy of a report without its readings, for loops that cannot afford a {@link HealthReport}. */
+    public static final class FixedFields {
+        public int intervalMillis;
+        public boolean working;
+        public int stuckCount;
+        public int safetyStopCount;
+        public int takeoverCount;
+        public int pickFailureCount;
+        public int pickAttemptCount;
+        public boolean hasReading;
+    }
+
     public ReportCursor(ByteString bytes) {
         this(bytes.toByteArray(), 0, bytes.size(), MetricNames.MAX_COUNT);
     }
@@ -91,6 +103,18 @@ public final class ReportCursor {
         takeoverCount = (flags & 16) == 0 ? 0 : readCount("takeover_count");
         pickFailureCount = (flags & 32) == 0 ? 0 : readCount("pick_failure_count");
         pickAttemptCount = (flags & 64) == 0 ? 0 : readCount("pick_attempt_count");
+    }
+
+    /** Copies the fixed fields of the current report to {@code target}. */
+    public void copyFixedFields(FixedFields target) {
+        target.intervalMillis = intervalMillis;
+        target.working = working;
+        target.stuckCount = stuckCount;
+        target.safetyStopCount = safetyStopCount;
+        target.takeoverCount = takeoverCount;
+        target.pickFailureCount = pickFailureCount;
+        target.pickAttemptCount = pickAttemptCount;
+        target.hasReading = hasReading;
     }
 
     void skipReadings() {
