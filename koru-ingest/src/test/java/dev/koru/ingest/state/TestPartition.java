@@ -156,6 +156,10 @@ final class TestPartition implements SegmentSink {
         return reports;
     }
 
+    List<SegmentRows> getSealedSegments() {
+        return segments;
+    }
+
     byte[] writeSnapshot() throws IOException {
         return writeSnapshot(stateMachine.captureSnapshot());
     }
