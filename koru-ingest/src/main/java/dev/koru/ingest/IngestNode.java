@@ -109,10 +109,7 @@ public final class IngestNode {
                 context.directory(),
                 openLogDirectory(dataDisk));
         StorageServices storage = new StorageServices(
-                environment,
-                dataDisk.openDirectory(DIRECTORY_NAME).openDirectory("segments"),
-                options.reservedDiskBytes(),
-                options.archive());
+                environment, dataDisk.openDirectory(DIRECTORY_NAME).openDirectory("segments"), options);
         ControllerLink controllers = new ControllerLink(context);
         IngestNode node = new IngestNode(new NodeServices(
                 context,

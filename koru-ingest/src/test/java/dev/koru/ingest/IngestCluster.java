@@ -47,7 +47,7 @@ final class IngestCluster {
     static final List<String> NODE_NAMES = List.of("a", "b", "c", "d", "e", "f");
     static final Duration TIMEOUT = Duration.ofMinutes(2);
     static final IngestOptions OPTIONS =
-            new IngestOptions(2048, 4 << 20, new LogOptions(16 << 10, 8 << 20), Optional.empty());
+            new IngestOptions(2048, 32, 4 << 20, new LogOptions(16 << 10, 8 << 20), Optional.empty());
 
     final Simulation simulation;
     final FakeController controller;

@@ -1,8 +1,5 @@
 package dev.koru.cli.report;
 
-import java.util.Optional;
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
 import dev.koru.api.Validation;
 import dev.koru.api.report.StoredReport;
 import dev.koru.cli.common.ConnectionOptions;
@@ -16,8 +13,11 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,5 +1,6 @@
 package dev.koru.ingest.replica;
 
+import dev.koru.ingest.IngestOptions;
 import dev.koru.ingest.segment.BlockingWorker;
 import dev.koru.ingest.segment.SegmentArchive;
 import dev.koru.ingest.segment.SegmentArchiver;
@@ -18,29 +19,28 @@ public final class StorageServices {
     private record Archive(ObjectStore store, Executor worker) {}
 
     private final Disk segmentDisk;
-    private final long reservedBytes;
+    private final IngestOptions options;
     private final Executor segmentWorker;
     private final Executor exportWorker;
     private final Executor splitWorker;
     private final Executor sumsWorker;
     private final Optional<Archive> archive;
 
-    public StorageServices(
-            Environment environment, Disk segmentDisk, long reservedBytes, Optional<ObjectStore> archiveStore) {
+    public StorageServices(Environment environment, Disk segmentDisk, IngestOptions options) {
         this.segmentDisk = segmentDisk;
-        this.reservedBytes = reservedBytes;
+        this.options = options;
         segmentWorker = environment.createWorker("ingest-segments");
         exportWorker = environment.createWorker("ingest-export");
         splitWorker = environment.createWorker("ingest-splits");
         sumsWorker = environment.createWorker("ingest-sums");
-        archive = archiveStore.map(store -> new Archive(store, environment.createWorker("ingest-archive")));
+        archive = options.archive().map(store -> new Archive(store, environment.createWorker("ingest-archive")));
     }
 
     SegmentStore createStore(String groupName, EventLoop eventLoop, SegmentStore.PeerSource peerSource) {
         return new SegmentStore(
                 new SegmentFiles(segmentDisk, groupName),
                 new BlockingWorker(segmentWorker, eventLoop),
-                reservedBytes,
+                options.reservedDiskBytes(),
                 peerSource);
     }
 
@@ -50,7 +50,7 @@ public final class StorageServices {
     }
 
     SumsStore createSumsStore(SegmentStore store, EventLoop eventLoop) {
-        return new SumsStore(store, new BlockingWorker(sumsWorker, eventLoop));
+        return new SumsStore(store, new BlockingWorker(sumsWorker, eventLoop), options.segmentsPerSumsFile());
     }
 
     BlockingWorker createSplitWorker(EventLoop eventLoop) {

@@ -22,9 +22,6 @@ import org.slf4j.LoggerFactory;
 public final class SumsStore {
     private static final Logger LOG = LoggerFactory.getLogger(SumsStore.class);
 
-    /** About 10 minutes of 42,000 robots. A query decodes fewer segments than this at each end of its window. */
-    static final int SEGMENTS_PER_FILE = 32;
-
     private static final long IDLE_DELAY_MILLIS = 10_000;
 
     /** The worker pauses this many times as long as it has worked, so that a backlog takes at most a quarter of a core. */
@@ -33,13 +30,15 @@ public final class SumsStore {
     private final SegmentStore segments;
     private final SegmentFiles files;
     private final BlockingWorker worker;
+    private final int segmentsPerFile;
     private final ConcurrentNavigableMap<Long, SumsId> idsByFirstNumber = new ConcurrentSkipListMap<>();
     private final Set<SegmentId> listedPeriods = new HashSet<>();
     private long generation;
     private long nextRunMillis = Long.MIN_VALUE;
 
     /** {@code worker} must be neither that of {@code segments} nor that of queries. */
-    public SumsStore(SegmentStore segments, BlockingWorker worker) {
+    public SumsStore(SegmentStore segments, BlockingWorker worker, int segmentsPerFile) {
+        this.segmentsPerFile = segmentsPerFile;
         this.segments = segments;
         files = segments.getFiles();
         this.worker = worker;
@@ -135,7 +134,7 @@ public final class SumsStore {
                 number = next.getValue().endNumber();
                 continue;
             }
-            long maxEnd = Math.min(number + SEGMENTS_PER_FILE, next == null ? Long.MAX_VALUE : next.getKey());
+            long maxEnd = Math.min(number + segmentsPerFile, next == null ? Long.MAX_VALUE : next.getKey());
             SumsId range = new SumsId(
                     SegmentId.createFirstId(period).withNumber(number), Math.min(maxEnd, periodEnd), generation);
             if ((hasEnded || maxEnd <= periodEnd)

@@ -193,7 +193,7 @@ class StoredSumsTest {
                 0,
                 id -> CompletableFuture.completedFuture(Optional.empty()));
         store.setCatalog(catalog);
-        sums = new SumsStore(store, new BlockingWorker(environment.createWorker("sums"), eventLoop));
+        sums = new SumsStore(store, new BlockingWorker(environment.createWorker("sums"), eventLoop), 32);
     }
 
     private void runMaintenance(int secondCount) {

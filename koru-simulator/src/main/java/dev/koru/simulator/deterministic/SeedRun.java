@@ -456,6 +456,10 @@ public final class SeedRun {
                         .findViolations(Components.toDisplayName(each.getComponent()), fleetTotals, endMillis))));
         teams.ifPresent(present -> failures.addAll(present.findViolations(decisions)));
         decisions.forEach(decision -> LOG.info("{}", decision));
+        operators.forEach(each -> retryCommand(
+                "export each rollout",
+                () -> failures.addAll(new RolloutExportCheck(client, Components.toDisplayName(each.getComponent()))
+                        .findViolations())));
         return new SeedResult(
                 seed,
                 simulation.getEventCount(),

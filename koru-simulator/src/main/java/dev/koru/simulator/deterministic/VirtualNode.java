@@ -43,7 +43,7 @@ final class VirtualNode {
     private static final Logger LOG = LoggerFactory.getLogger(VirtualNode.class);
     /** Small, so that segments are sealed and logs are compacted many times in each run. */
     private static final IngestOptions INGEST_OPTIONS =
-            new IngestOptions(4096, 1 << 20, new LogOptions(32 << 10, 8 << 20), Optional.empty());
+            new IngestOptions(4096, 3, 1 << 20, new LogOptions(32 << 10, 8 << 20), Optional.empty());
 
     private record Instance(
             EventLoop clientLoop, Node node, @Nullable Controller controller) {}
