@@ -133,4 +133,4 @@ They all returned to the tenfold model. No rule of the stage or the site decided
 | Gap | What it needs |
 |---|---|
 | A crash as a critical event | The gateways' gauges list the unstored crashes, which suffices for the crash rule. A gauge is up to 1 s old, so it can repeat a crash that has just been stored, and a count of two would roll back on one. An exact count needs a counter that the partition publishes |
-| A flood of 1,000,000 robots | Each copy of a counter costs the gate's thread about 2 µs, mostly in cache misses (inferred). The gateways' window bounds their copies, but the partitions' 500,000 a second would fill the thread. They could publish the events inside a burst once a second |
+| A flood of 1,000,000 robots | Each copy of a counter costs the gate's thread about 2 µs, mostly in cache misses (inferred). The gateways' window bounds their copies, but the partitions' 500,000 a second would fill the thread. They now [wait and pause](gate-thread.md#bulk-rows-wait-for-alarms), so their counts would become stale |

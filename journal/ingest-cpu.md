@@ -257,4 +257,33 @@ was a quarter and the cache misses of the counter a third. The compilers had 16%
 | Also no urgent batch for an event that went straight to the controllers | `limits/storm.yaml` with 2,000 robots and the customer's events per second, alternately: cores of the threads that batch, replicate and apply | 0.18 and 0.21, against 0.29 and 0.34. The freshness p99 rose from 121 to 138 ms | Yes |
 | Count updates take at most a tenth of the leader's thread | | Not measured by itself. With an event in most summaries they had 26 to 35% of it | Yes |
 
-What remains: a status costs 4 µs, because it rewrites the timeline even if the model is unchanged. The leader parses each batch twice. `PartitionCounter` follows four pointers per summary.
+What remained: a status cost 4 µs, because it rewrote the timeline even if the model was unchanged. The leader parsed each batch twice. `PartitionCounter` followed four pointers per summary.
+
+## Statuses, pauses and batches in the largest fleets
+
+At 1,000,000 robots, ingest nodes used 1.5 µs per report and had collection pauses of up to 456 ms, which caused elections. One partition of that fleet is:
+
+```sh
+benchmarks/ingest/run --variants koru_with_summaries --robots 62500 --reports-per-second 625000 --gateways 132 \
+  --cohorts-per-site 12 --frame-seconds 4 --reports-per-takeover 36000 --switch-seconds 40
+```
+
+It ran with the servers' JVM options on four shared cores. The long pauses all came with a switch of models: each status left about 20 objects in the cache of snapshots,
+and a collection copied them. Each row is one run, or one simultaneous pair.
+
+| Change | Measurement | Kept |
+|---|---|---|
+| Cached snapshots are bytes, a status decodes each timeline once, and scans for silence skip cohorts. Not measured apart | Three nodes in 45 s with a switch: 1,621 to 639 MB of heap growth; pauses of 3.2 s in all and 203 ms at most, to 0.8 s and 64 ms. Partition threads: 27.5 to 26.4 s | Yes |
+| A capture makes shallow copies of the changed robots, and the snapshot's thread serializes them. Before, each status refreshed the cache | 33,000 robots, 13 gateways and frames of 2 s: partition threads 15.8 to 14.4 s, and the snapshots' threads from under 1.0 to 1.7 s | Yes |
+| Constant columns are filled, a batch is set up without streams, and the prefetch follows one reference per loop | The same: 14.4 to 13.2 s | Yes |
+| That prefetch alone, for every component | A loop over `PartitionCounter` with evicted caches, twice: 354 and 369 ns per summary to 209 and 243. With three components, 1,593 and 1,617 to 626 and 694 | Yes. The [earlier attempt](gateway-cpu.md#each-change-by-itself) followed all references in one loop |
+| From 250,000 robots, gateways flush every 320 ms instead of 160, and leaders replicate every 80 ms instead of 40 | The benchmark, patched to spread 1,030 or 520 batches a second evenly: 0.331 to 0.264 cores. Freshness is about 0.1 s worse on average (inferred) | Yes |
+| From 250,000 robots, the election timeout is always 900 to 1,200 ms | With the first row, no election without a fault in three rollouts of 1,000,000 robots, at pauses of up to 362 ms. A silent leader is replaced 600 ms later, which no rollback waits for | Yes |
+
+A first test of fewer batches showed no gain: 0.285 against 0.283 cores. Its batches arrived in phase, and the compilers were still busy.
+
+`benchmarks/large-fleet` with 12,000 robots on four cores gave the partition threads 1.20 µs per report at `7ed38c35`, 1.47 after the first row, and 1.28 after all (seed 9931, one profiled run each).
+Statuses are still a tenth of that time, half of it in the timeline's protobuf codec.
+
+**The elections after a region's return are transfers.** In the run of 1,000,000 robots, six partitions changed their term 15 to 25 s after the heal. They were the six that had lost their leader,
+and each returned to that node, as `ReplicaPlacement` intends. The simulator counts every new term. Two ingest pauses of 0.9 s in that time, on a node that was catching up, remain unexplained.
