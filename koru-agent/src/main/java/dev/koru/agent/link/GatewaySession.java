@@ -227,8 +227,9 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
         boolean wasHealthy = isHealthy();
         if (isAwaitingResponse()) {
             responseTimeout.recordResponseTime(eventLoop.getTimeMillis() - requestMillis);
-            if (awaitingDirective) {
-                shortestRoundTripMillis = Math.min(shortestRoundTripMillis, eventLoop.getTimeMillis() - requestMillis);
+            // After a later Hello, a message that was already on its way would pass for the answer.
+            if (awaitingDirective && shortestRoundTripMillis == Long.MAX_VALUE) {
+                shortestRoundTripMillis = eventLoop.getTimeMillis() - requestMillis;
             }
             responseTimer.cancel();
             overdue = false;

@@ -62,6 +62,40 @@ class GatewaySessionTest extends SingleRobotFixture {
     }
 
     @Test
+    void messageThatCrossesALaterHelloIsNoRoundTrip() {
+        Environment gateway = cluster.simulation.addMachine("scripted").start();
+        EventLoop gatewayLoop = gateway.createEventLoop("gateway");
+        gateway.getNetwork()
+                .listen(Services.ROBOT, List.of(gatewayLoop), connection -> new ConnectionListener<RobotMessage>() {
+                    @Override
+                    public void onMessage(RobotMessage message) {
+                        GatewayMessage.Builder answer = GatewayMessage.newBuilder();
+                        answer.getDirectiveUpdateBuilder().setDirective(cluster.directive);
+                        gatewayLoop.schedule(Duration.ofMillis(300), () -> connection.send(answer.build()));
+                        gatewayLoop.schedule(Duration.ofMillis(1010), () -> connection.send(answer.build()));
+                    }
+
+                    @Override
+                    public void onClose(String reason) {}
+                });
+        Environment agent = cluster.simulation.addMachine("agent").start();
+        GatewaySession session = new GatewaySession(
+                agent.createEventLoop("agent"),
+                agent.getNetwork(),
+                new NodeAddress("", "scripted", 0),
+                new ResponseTimeout(),
+                new PassiveOwner());
+        cluster.runSeconds(1);
+
+        session.sendHello(Hello.newBuilder().setStandby(true), List.of());
+        cluster.runSeconds(1);
+        session.sendHello(Hello.newBuilder(), List.of());
+        cluster.runSeconds(1);
+
+        assertThat(session.getShortestRoundTripMillis()).isGreaterThanOrEqualTo(299);
+    }
+
+    @Test
     void largeHeldOrdersAndABacklogShareTheFramesWithoutExceedingTheLimit() {
         for (int orderId = 1; orderId <= 12; orderId++) {
             cluster.revertOrders.add(FakeCluster.signOrder(RevertOrder.newBuilder()
