@@ -53,6 +53,10 @@ final class CohortAssignment {
         return modelId == canaryModelId || probedModelIds.contains(modelId) || modelId == drawnModelId;
     }
 
+    boolean isProbed(long modelId) {
+        return probedModelIds.contains(modelId);
+    }
+
     /** Returns whether the model was promoted, and not withdrawn from the cohort. */
     boolean isPromoted(long modelId) {
         return promotedModelIds.contains(modelId) && !withdrawnModelIds.contains(modelId);

@@ -116,8 +116,12 @@ record DecidedModels(History history, DecisionLog log, Bounds bounds, BiPredicat
         storedModelIds.removeAll(revokedModelIds);
         CohortAssignment assignment = log.getAssignment(newest.getCohortId(), DecisionLog.getStamp(newest));
         ReceivedDirective last = newest;
-        storedModelIds.removeIf(
-                modelId -> assignment.isPromotedOnlyElsewhere(modelId) && isAbsentFromHistory(last, modelId));
+        // A copy of a later promotion would be the known-good model.
+        storedModelIds.removeIf(modelId -> assignment.isPromotedOnlyElsewhere(modelId)
+                && (isAbsentFromHistory(last, modelId)
+                        || assignment.isSuperseded(last.getKnownGoodModelId(), modelId)));
+        // A probe has withdrawn these from the new cohort.
+        storedModelIds.removeIf(modelId -> assignment.isProbed(modelId) && !namesModel(last, modelId));
         return moveMillis >= timeMillis - bounds.revertMillis()
                 && (revokedModelIds.contains(runningModelId) || revokedModelIds.contains(formerKnownGoodId))
                 && storedModelIds.stream()

@@ -187,6 +187,27 @@ class DecidedModelsTest {
         assertThat(history.findBrokenRules().contains(Rule.ROBOT_STOPPED)).isEqualTo(isViolation);
     }
 
+    @ParameterizedTest
+    @CsvSource({"8, NOTICE, true", "8, PROBE_START, false", "7, NOTICE, false"})
+    void acceptsAStopAfterAMoveIfTheStoredFallbackIsProbedOrNewerThanTheCohortsModel(
+            int promotedCohortId, DecisionKind lastKind, boolean isViolation) {
+        history.saveDecision(400, DecisionKind.PROMOTE, 1, 11, COHORT_ID + 1, 0x60);
+        history.saveDecision(500, DecisionKind.PROMOTE, 1, 12, promotedCohortId, 0x50);
+        history.saveDecision(600, lastKind, 1, 13, promotedCohortId, 0x50);
+        history.addEvent(1_000)
+                .setDirective(
+                        createDirective(1, 13, 0).setKnownGoodModelId(CANDIDATE).addFallbackModelIds(0x50));
+        history.addEvent(10_000)
+                .setDirective(createDirective(1, 30, 0)
+                        .setCohortId(COHORT_ID + 1)
+                        .setKnownGoodModelId(0x60)
+                        .addAllFallbackModelIds(List.of(0x61L, 0x62L))
+                        .addRevokedModelIds(CANDIDATE));
+        history.switchModel(10_000, 0);
+
+        assertThat(history.findBrokenRules().contains(Rule.ROBOT_STOPPED)).isEqualTo(isViolation);
+    }
+
     @Test
     void acceptsTheStopOfACrash() {
         history.activateCandidate(100);
