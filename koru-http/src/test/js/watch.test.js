@@ -7,6 +7,7 @@ import { launchBrowser, signIn } from "./browser.js";
 import { LocalCluster, waitUntilPassing } from "./local-cluster.js";
 
 const ROBOT_COUNT = 600;
+const HOURLY_TAKEOVER_COUNT = 5;
 
 const cluster = new LocalCluster();
 let browser;
@@ -17,7 +18,7 @@ before(async () => {
   browser = await launchBrowser(cluster);
   await cluster.startSimulation({
     fleet: { robots: ROBOT_COUNT, sites: 20, cohorts: 120 },
-    rates: { by_metric: { takeover: 5 } },
+    rates: { by_metric: { takeover: HOURLY_TAKEOVER_COUNT } },
     nuisance: { enabled: false },
     // A rise on both models, so that the probe lasts.
     scripted_nuisance: [{ metrics: ["takeover"], factor: 7, stage: 2, onset: "50s" }],
@@ -74,10 +75,7 @@ test("a probe's decision names its metric, scope and numbers", async () => {
 /** Returns, for each arm, the takeovers that each point of the fleet's chart implies and those that an export has. */
 async function readChartedAndExportedCounts() {
   const { evidence } = await cluster.runCommand("rollout", "explain", "release-1");
-  const { series, canary_baseline, canary_exposure_seconds } = evidence.find(
-    ({ metric, scope }) => metric === "takeover" && scope === "fleet",
-  );
-  const hourlyBaseline = (3600 * canary_baseline) / canary_exposure_seconds;
+  const { series } = evidence.find(({ metric, scope }) => metric === "takeover" && scope === "fleet");
   const { model_digest } = await cluster.runCommand("rollout", "status", "release-1");
   const exportFile = join(cluster.directory, "reports.jsonl");
   await rm(exportFile, { force: true });
@@ -100,7 +98,7 @@ async function readChartedAndExportedCounts() {
         return {
           startAt: point.start_at,
           workingHours,
-          impliedCount: point[field] * hourlyBaseline * workingHours,
+          impliedCount: point[field] * HOURLY_TAKEOVER_COUNT * workingHours,
           eventCount: sumValues(rows, (row) => row.events.takeovers),
         };
       });
