@@ -19,6 +19,8 @@ arrival jitter (the input of `SegmentEncoderTest`, zstd level 1, 15 MiB segments
 Millisecond timestamps cost more than the reports. Rounding them would save space, but the budget is met without it. The
 first column grows with the robots per partition, because a segment then holds fewer reports of each.
 
+[report-index.md](report-index.md) describes how this format was later divided into chunks.
+
 ## Replication
 
 A snapshot holds the open segment and one catalog element per retained hour. Each replica builds its own segment files
