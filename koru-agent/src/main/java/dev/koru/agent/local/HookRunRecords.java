@@ -118,11 +118,11 @@ final class HookRunRecords {
         }
     }
 
-    /** Containers that share {@code /dev/shm} can have different agent directories at the same path. */
+    /** Returns the device and inode. A path changes with a rename, and can be equal in containers that share {@code /dev/shm}. */
     private static String identifyDirectory(Path directory) {
         try {
-            return directory.toRealPath() + " "
-                    + Files.readAttributes(directory, BasicFileAttributes.class).fileKey();
+            return String.valueOf(
+                    Files.readAttributes(directory, BasicFileAttributes.class).fileKey());
         } catch (IOException unreadable) {
             return directory.toAbsolutePath().toString();
         }

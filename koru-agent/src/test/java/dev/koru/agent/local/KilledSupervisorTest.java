@@ -63,6 +63,8 @@ class KilledSupervisorTest {
     @BeforeEach
     void createModel() throws IOException {
         Files.writeString(directory.resolve(DIGEST), "old");
+        // The directory can have the inode of an earlier test's.
+        createRunner(List.of()).killAbandonedRuns();
     }
 
     @AfterEach
@@ -160,6 +162,19 @@ class KilledSupervisorTest {
     }
 
     @Test
+    void nextAgentKillsAHookAfterARenameOfTheDirectory() throws Exception {
+        Path parent = directory;
+        directory = Files.createDirectory(parent.resolve("before"));
+        startHook(createRunner(List.of()), HANGING_HOOK, LONG_TIMEOUT, FailurePolicy.KILL_PROGRAMS);
+        signalShells(SUPERVISOR_SHELL_COUNT, ALL_SHELLS, true);
+
+        directory = Files.move(directory, parent.resolve("after"));
+        completeHook(createRunner(List.of()), "true");
+
+        waitForExitOfHookAndProgram();
+    }
+
+    @Test
     void programOfACompletedHookOutlivesTheWatchdogAndTheNextAgent() throws Exception {
         HookRunner runner = createRunner(List.of("true"));
         completeHook(runner, PROGRAM_START);
@@ -198,6 +213,7 @@ class KilledSupervisorTest {
 
     @Test
     void agentOfAnotherComponentOrDirectoryKillsNothing(@TempDir Path otherDirectory) throws Exception {
+        new HookRunner(null, Components.MAIN, Hooks.NONE, otherDirectory, directory).killAbandonedRuns();
         startHook(createRunner(List.of()), HANGING_HOOK, LONG_TIMEOUT, FailurePolicy.KILL_PROGRAMS);
         signalShells(SUPERVISOR_SHELL_COUNT, ALL_SHELLS, true);
 
