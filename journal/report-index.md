@@ -55,6 +55,7 @@ often shared the 3 vCPUs.** So the old and the new version did not alternate, an
 | | New, beside the old version's run | 3 | 1.57; **2.89**; 1.37 | 4.00; 4.27; 3.04 | | 7.2; 6.5; 6.8 |
 | 1e9 reports, 11,575 robots; one has 86,394 | New | 3 | **2.06**; 1.37; 1.59 | 4.85; 3.90; 4.20 | 1.0; 1.0; 0.9 | 3.0; 2.5; 3.6 |
 | | New, later | 3 | 1.80; 1.60; 1.72 | 4.49; 5.42; 5.62 | | 3.2; 3.6; 3.8 |
+| 1e8 reports, 42,000 robots, 8 measured values | New | 3 | 0.41; 0.39; 0.32 | 2.4; 2.4; 2.6 | 5.1; 6.4; 5.3 | **9.9; 11.0; 10.6** |
 | 2e7 reports, 42,000 robots; too few for stored sums | 9eedafde | 3 | 4.7; 2.7; 2.4 | 6.8; 5.5; 3.8 | 29; 24; 24 | 42; 27; 26 |
 | | New | 3 | 0.13; 0.19; 0.11 | 1.7; 4.4; 2.8 | 6.4; 5.0; 3.6 | 9.2; 10.0; 6.7 |
 
@@ -64,6 +65,7 @@ With a `--from` inside a file of sums, the first fleet's sums took 8.8, 7.4 and 
 **What stands in the way.** The CLI misses the 2 s. Its start and an empty export took 1.1 to 2.1 s here, and for 86,394 reports it uses about 6 CPU-seconds, mostly for JSON and AES-GCM on a cold JVM. Limiting it to the first
 compiler was slower (4.9 to 5.9 s against 4.4 to 5.0), and a 400 MB young generation gained about 10%, which is within the noise. It needs a binary page format in the API.
 The sums spend over half of their time in the 25 newest segments, which have no file yet, and a window with two such ends can exceed 10 s. Files of 16 segments would halve that part and double the other.
+With 8 measured values, a tenth of a billion already takes 10 s through the CLI. A billion of those was not run, and would miss the target.
 
 **What failed.** The benchmark first restarted the node after replacing its segments, and the log's replay wrote the small ones back; its check of the totals caught that. The first check in the seeded simulation passed with a sabotaged
 reader, because no seed had 32 segments. Simulated nodes now sum every 3, and both seeds that I tried then failed with the sabotage.
