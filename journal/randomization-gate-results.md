@@ -1,7 +1,7 @@
 # The first tables of the randomization gate
 
 These figures are from commit eb21692e, with seed 820000 and about 150 core-hours. That run found one fault (`field-good/better-controls`), whose rows were
-repeated with the fix, 629f6ae5. The gate has changed since, and [the current results](../docs/gate-results.md) have fewer trials.
+repeated with the fix, 629f6ae5. The gate has changed since, and [the later results](earlier-gate-results.md) have fewer trials.
 
 Fleets have 42,000 robots unless stated. Times are medians; for a row that ran in parts, the median of the parts' medians.
 Except in the first table, trials may share a fleet and its history.
@@ -151,7 +151,7 @@ The field conditions at 42,000 robots had 0 false rollbacks in 160 trials.
 ## The third tables
 
 These preceded the fixes for [outages, surges and small classes](untuned-conditions.md#second-pass-outages-surges-and-small-classes), and took about 13 core-hours.
-Their columns are those of [the current results](../docs/gate-results.md).
+Their columns are those of [the later results](earlier-gate-results.md).
 
 | Mark | Commit | Seed | Difference from bfdc83a |
 |---|---|---|---|
@@ -251,7 +251,7 @@ Their columns are those of [the current results](../docs/gate-results.md).
 ## The fourth tables
 
 These are from commit 3f6a858 with seed 1010000. They preceded the probes for [a rise at one site](untuned-conditions.md) and for [leaks](watch-escapes.md).
-Their columns are those of [the current results](../docs/gate-results.md).
+Their columns are those of [the later results](earlier-gate-results.md).
 
 | Robots | False rollbacks | Bound | Left | Held for 7 days | Time to 100% | Old-model time | Switches per robot | Pages |
 |---|---|---|---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # Gate: counts where the draw is too small
 
-All figures are from tuning seeds on a shared machine; [the results](../docs/gate-results.md) use others.
+All figures are from tuning seeds on a shared machine; [the results](earlier-gate-results.md) use others.
 
 ## Problem
 

@@ -12,7 +12,7 @@ trials, and a harmful one 8. That finds errors of 5% and more, and says nothing 
 
 ## Results
 
-The first column of results is from commits 55baaac and aa33b8f. The second is from 200d824, with new seeds. [The current results](../docs/gate-results.md) have the later state.
+The first column of results is from commits 55baaac and aa33b8f. The second is from 200d824, with new seeds. [Later results](earlier-gate-results.md) have the later state.
 
 | Good model | False rollbacks | After the first fixes |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Tuning the watch
 
 The first version of the detectors and probes followed a C++ prototype's design. On the [drawn benchmark](drawn-benchmark.md) it gave
-wrong answers, and missed the targets for local harm. All figures here are from tuning seeds; [the results](../docs/gate-results.md) use others.
+wrong answers, and missed the targets for local harm. All figures here are from tuning seeds; [the results](earlier-gate-results.md) use others.
 
 ## Wrong answers
 

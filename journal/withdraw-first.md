@@ -6,7 +6,7 @@ A withdrawal is cheap and reversible, so it now needs only moderate posterior od
 
 ## Result
 
-These are the figures of the first version. The [third](#third-version) is the current one.
+These are the figures of the first version. The [fourth](#fourth-version) is the current one.
 
 `drawn/harm` at 2,000 robots, seed 20261, which was not used for tuning: 200 paired trials, four per fleet. Times are medians.
 
@@ -113,7 +113,7 @@ The tick that decided harm in the whole fleet took 1.4 s, mostly in the gross ha
 ## Third version
 
 The second version missed the median excess, the rollback time and the cost of a good week, and it kept a wide rise on both models on the old model for two hours.
-All figures here are from tuning seeds, at 2,000 robots. [The manual](../docs/gate-results.md#comparison-with-9eedafde) has those on the fixed seeds. At 42,000 robots, for which nothing was tuned, they miss the median excess, the time to the last revert and the escapes.
+All figures here are from tuning seeds, at 2,000 robots. [The results of that time](earlier-gate-results.md#comparison-with-9eedafde) have those on the fixed seeds. At 42,000 robots, for which nothing was tuned, they miss the median excess, the time to the last revert and the escapes.
 
 **Wald's bounds and the bets on x5 (`2aa38e25`, `eea21b5c` and `8dda63d2`) were taken out again.** They met the aims at 2,000 robots, but slowed proofs at busy sites.
 For twelvefold harm at one site of 40 robots (`GateRunnerTest`, 12 seeds), the proof took 402 to 1,527 s with them, and over that test's 20 minutes in four. Without them it took 600 to 1,186 s.
@@ -197,11 +197,95 @@ Most with incidents had 0.2 to 0.8 times the excess. These were worse; each cell
 | `RestartedHoldsTest` | Stays at x3. At x5, no anomaly is deferred |
 | `WatchEvidenceTest`, `FrozenProbeTest`, `StaleProbeTest` | Already had their former limits |
 
+## Fourth version
+
+The third version missed three aims at 42,000 robots. There, pooled proofs took 1,400 to 4,400 s and 30 to 45 excess events, and they hold the median of both figures.
+They had at most 96 cohorts and about five open returns, bet on x2.7, and scored a return only after up to an hour.
+
+### A model of proofs
+
+Trials cost 5 to 25 CPU seconds each, and 300 of them resolve only about 3%. So the planner's constants come from a stochastic search on a Monte Carlo model of one proof:
+1 to 400 cohorts, log-normal rates and baseline errors, x3 to x10 added or multiplied, a washout of 62 s, and the logarithms of events and time as the objective.
+
+| Cohorts; events per second in each | Third version: events; seconds | Economical pace | Urgent pace |
+|---|---|---|---|
+| 150; 0.0005 | 23; 970 | 16; 512 | 21; 373 |
+| 84; 0.004 | 26; 469 | 18; 491 | 25; 269 |
+| 14; 0.003 | 22; 1,698 | 19; 1,361 | 25; 848 |
+| 7; 0.015 | 36; 1,412 | 26; 1,717 | 38; 803 |
+| 1; 0.004 | 34; 14,834 | 28; 16,260 | |
+
+The model promised 20% fewer events per proof at 2,000 robots, and so about 11% per trial. The trials showed 3%. It lacks debounced bursts, thinning and second proofs, which I did not separate.
+A second search included needless probes. It widened the bounds once the returns point against harm, because short periods spent the switches without clearing.
+
+### What each change gave
+
+Each row includes those above it. At 42,000 robots, the rows have the 43 to 50 pooled trials of 120 (seed 600128237) that took over 100 s. The standard error of a geometric mean is about 4%, so only the first two steps are clear.
+
+| 42,000 robots | Excess: median; geometric mean | Last revert: median; geometric mean |
+|---|---|---|
+| `9eedafde` (50 trials) | 101; 91 | 387; 507 s |
+| Third version (50) | 61; 54 | 1,312; 1,008 s |
+| Wald's bounds, bets on x5, 256 cohorts and rounds of 240 s (50) | 60; 56 | 591; 678 s |
+| The rate rule in stage 2, with more budget for classes and later stages (50) | 52; 47 | 578; 566 s |
+| The same row on the 43 trials of the next | 54; 53 | 622; 641 s |
+| Stage 1's shares restored, wider bounds, no wait for the old model in narrow stages, reverted odds (43) | 54; 57 | 573; 603 s |
+
+The rate rule gains most, because it keeps the evidence from before the withdrawal and adds that of the returns. The final constants lie between the last two rows, and were not run on these trials.
+
+| 2,000 robots, seed 2000 | Trials | Excess: median; geometric mean | Cut | Last revert | Escapes; held |
+|---|---|---|---|---|---|
+| Third version | 184 | 45.8; 49.0 | 440 s | 9,050 s | 4; 3 |
+| The new planner | 184 | 43.4; 47.4 | 511 s | 8,935 s | 4; 4 |
+| More budget for classes, and 18 h more for a local verdict before 100% | 184 | 43.9; 47.7 | 511 s | 9,010 s | 5; 0 |
+| Third version | 300 | 46.2; 47.6 | 386 s | 7,790 s | 5; 6 |
+| All of the above, a probability by the square root of the rate, and reverted odds | 300 | 41.7; 44.5 | 400 s | 7,468 s | 6; 2 |
+
+"Held" had counted quiet cohorts that an undecided probe left on the old model after 12 h, shortly before their proof would have ended.
+
+The final gate, beside `9eedafde` on further seeds at 2,000 robots:
+
+| Trials | `9eedafde` | Now | Ratio |
+|---|---|---|---|
+| 240 harms, seed 3000: median and mean excess | 102, 160 | 45, 64 | 0.44, 0.40 |
+| Cut; last revert | 1,166; 10,280 s | 634; 9,651 s | 0.54; 0.94 |
+| Escapes; held | 3; 1 | 5; 0 | |
+| 24 good weeks, seed 9500: switches; old-model time | 27.3; 2.34% | 24.0; 2.16% | 0.88; 0.92 |
+
+The four scenarios that the third version listed as worse had been samples of four from bimodal outcomes. With eight trials on each of two other seeds, none has a higher median excess than `9eedafde`, and none got a fix of its own.
+The baselines with interference and with shocks are from `c44baec7`, which adds those conditions to the simulator. It equals `9eedafde` on all 16 trials of drawn harm that I compared.
+
+### Faults
+
+| Fault | Effect | Fix |
+|---|---|---|
+| A cohort that a direct rule rolled back kept log odds of 15 to 19 | Its site and classes were hidden until their own odds were higher: a cut after 91 s instead of 41 (`UnhiddenHarmTest`) | Every replica makes the odds relative to a rollback |
+| The odds of a part cleared its pooled probe | The unexplained mean of `frequent-failures`: the debounce makes x3 look like x2, and one trial had 23,570 excess events in dozens of partial probes | A part must show harm in its returns: 3,447, and a mean of 802 instead of 3,318 in 8 trials |
+| Draws depended on the coins of open periods | The test was not exact | Only ended periods count |
+| After a first rollback, six events against 2.5 could roll back the fleet | Too wide a verdict | The returns need a log likelihood ratio of 2 |
+
+### What failed
+
+- **A higher prior for the classes of a rolled-back cohort.** It did nothing, which exposed the first fault. As a lasting prior, it rolled back a fleet for two harmed cohorts.
+- **The economical pace at busy sites.** `GateRunnerTest`'s proof took over 20 minutes again. Cohorts with 3.5 excess events per washout now get the urgent pace, and it took 593 s.
+- **30% of stage 1's budget for classes.** One of 60 tenfold rises then missed the 90 s of `GateTrialTest`.
+- **More and shorter rounds** (0.2 events a second, 190 s). No gain in 42 trials.
+
+### Escapes
+
+The seven that I read were single cohorts of 3 to 9 robots. Three of the five that I traced had baselines from 15 events or fewer, against which the harm looked like about x2. Such a rise needs about 70 events, or two days.
+Of the two at 42,000 robots, `9eedafde` caught one. The windows now test single cohorts for 48 h instead of 12, which caught the other. That costs 4% more switches and 14% more old-model time in the first two days.
+One trial is no evidence of a lower rate, and the escapes at 2,000 robots did not fall.
+
+### Size
+
+`duplicates` finds no copied logic in `koru-gate`. No rule was deleted: the [ablations](#rules-that-the-one-experiment-does-not-match) of the third version were not repeated.
+
 ## Open
 
-- **A frequent metric could clear a harmed fleet.** Wald's lower bound ended a busy cohort's period within a second or two, before its last robot had left the washout, and the lost wealth cleared the probe.
-  That bound now ends no period before `MIN_TIMEOUT_SECONDS`, and a refutation also needs a log ratio below -1.5.
-  It took the median excess of `frequent-failures` from 4,424 to 473, but not the mean of about 18,000 or the rollback time. The mean is unexplained.
+- `rare-metric` and `half-day-leak` [escape more often](../docs/gate-results.md#other-harm) than under `9eedafde`. I did not find out why, or since which version.
+- A square-root constant of 7.5e-4 instead of 5e-4 should shorten the median revert at 2,000 robots by about a tenth, for 1.5% more excess. That is an estimate, and it was not run on trials.
+- A probe of one cohort delays the detection of its site's harm, which makes much of the tail at 2,000 robots.
 - Mild harm with a helpful restart (`helpful-restart`) had 0.9 and 1.7 times the excess, in two samples of four.
 - Until feature level 7 is committed, no probe waits for harm that outlasts a switch.
 - Only the odds of open probes and deferred anomalies are saved, so a restart of all controllers resets the others.

@@ -8,7 +8,7 @@
 
 **Fix.** `MildRiseDetector` compares a metric with the scope's other metrics, so that a busy shift cancels out. Its probe bets on x1.3 in a sample, and yields to larger rises. A site with most of the fleet gets the pooled bets. A probe scales its baseline by the level of the other metrics.
 
-**Test.** `WatchEscapesTest`. Without the pooled bets, `probeOfTheOnlySiteDoesNotClearADoubledRate` has a clear in 5 of its 20 trials. [Gate results](../../docs/gate-results.md) has the escapes and the costs.
+**Test.** `WatchEscapesTest`. Without the pooled bets, `probeOfTheOnlySiteDoesNotClearADoubledRate` has a clear in 5 of its 20 trials. [The results](../earlier-gate-results.md) have the escapes and the costs.
 
 **Failed first.** A bound of one nat per window cut off most of the signal at 2,000 robots: 9 of 20 trials escaped, against 5 with a bound of 1.5 standard deviations. A low level of one other metric was taken for a quiet shift, so a model that removed most takeovers was probed. Trouble at one site and in small classes started probes of good models for hours, so half of a rise must now remain without its worst site.
 

@@ -7,7 +7,7 @@
 **Cause.** The cohort rule kept the robots on the candidate until it had the evidence for a final rollback. An open probe held no wide stage, and later stages forgot the canary's events.
 
 **Fix.** `CanaryDetector` starts a probe after about five events. `Reversal` confirms it with one return to the candidate. A local probe that points to harm holds the stage, and so do a
-first-stage canary's events in all stages so far. [The results](../../docs/gate-results.md#single-canaries-and-local-shocks) have the figures.
+first-stage canary's events in all stages so far. [The results](../earlier-gate-results.md#single-canaries-and-local-shocks) have the figures.
 
 **Test.** `CanaryDetectorTest`, and `GateRegressionTest.tenfoldHarmInAQuietCohortRarelyEscapes`.
 
