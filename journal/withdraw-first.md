@@ -283,7 +283,7 @@ One trial is no evidence of a lower rate, and the escapes at 2,000 robots did no
 
 ## Open
 
-- `rare-metric` and `half-day-leak` [escape more often](../docs/gate-results.md#other-harm) than under `9eedafde`. I did not find out why, or since which version.
+- `rare-metric` and `half-day-leak` [escape more often](../docs/gate-results.md#other-harm) than under `9eedafde`. The third version had 8 and 1 escapes on the same trials, against 8 and 2 now. I did not find out why.
 - A square-root constant of 7.5e-4 instead of 5e-4 should shorten the median revert at 2,000 robots by about a tenth, for 1.5% more excess. That is an estimate, and it was not run on trials.
 - A probe of one cohort delays the detection of its site's harm, which makes much of the tail at 2,000 robots.
 - Mild harm with a helpful restart (`helpful-restart`) had 0.9 and 1.7 times the excess, in two samples of four.
