@@ -106,6 +106,8 @@ The agent was then fixed, and that exemption removed. With the code and the faul
 | A preload is saved for the next agent, but no other component waits for it | 3 |
 | Also: the dependents reconcile before the required component decides to stop (two stops of 0 ms), and the former fallback of a candidate that runs under a valid lease no longer counts (one of 554 ms) | 0 |
 
+At `8404384c`, 24 seeds with requirements from 51000005, in steps of 8, passed without the exemption.
+
 ## Open
 
 - Dense metrics are not attributed. Their tests are exact, so the cost is a needless probe.

@@ -103,3 +103,46 @@ The model's size does not matter: the time is that of loading classes. With 10,0
 we did not find which part explains the difference, and have no run on an idle machine.
 
 A class data archive (`-XX:SharedArchiveFile`) made that 1.0 s and 1.55 CPU seconds, for 2 MiB more. It was not adopted, because Java 17 needs a step after each installation and update of the JDK to write it.
+
+## The second attempt at the three targets
+
+All of this ran on an Intel Xeon whose 32 vCPUs were saturated (load average 100 to 190), so equal runs differ by 15%. No idle machine was available.
+
+**Decoding.** Nanoseconds for each float of the 2% update, with the variants alternating in one process:
+
+| Loop | ns |
+|---|---|
+| Two loops, with range checks of the tables | 3.9 to 5.1 |
+| **One loop over four floats for each read of low bits.** The bias is a vectorized pass, and escapes are found eight symbols at a time | 2.7 to 3.6 |
+| The same with the bf16 tables as constants, which needs a second copy of the loop for fp16 | 2.2 to 3.0 |
+| Constant tables for both types, with an offset | 2.8 to 3.0, beside 2.7 to 2.9 for the chosen one |
+| Two loops with constant tables | 3.4 to 4.3 |
+
+`apply-on-agent` gave 334 Mbit per CPU second at `cb05de8f` (one run), and 394, 399 and 350 with that loop, hashing without a copy, and one array for each frame instead of three copies.
+Those were not measured apart. The 861 MB then cost about 5.5 CPU seconds, where 500 Mbit/s allows 4.4:
+
+| Part | CPU seconds |
+|---|---|
+| The decoding loop | 1.2 to 2.0 |
+| SHA-256 | 0.6 to 0.7 |
+| zstd | 0.35 |
+| Reading the base, writing and fsync | 0.6 to 0.8 |
+| The worker's other code, mostly three opens for each chunk | 0.7 |
+| The event loop: 3,400 chunks at 0.3 ms, without a dominant part | 1.1 to 1.3 |
+| Compilers and collections | 0.5 |
+
+We guessed that the event loop pays for a wake-up with cold caches at each chunk. Stopping the agent for 40 ms of every 52 changed nothing, and nor did Netty's pooled allocator, earlier compilation, or the optimizing compiler for all code.
+Chunks of 1 MiB would quarter the costs for each chunk. They need a negotiation with older servers, and were not tried. The server's encoder would still limit a connection to about 350 Mbit/s of this update.
+
+**The start.** From the launch until an attached client has a model of 861 MB, on three cores at `nice -10`:
+
+| Version | Seconds | RSS at that time, MiB |
+|---|---|---|
+| `cb05de8f` (six runs) | 1.9 to 2.2 | 106 to 107 |
+| PEM without Bouncy Castle, whose first class makes the JVM verify its signed jar (three runs) | 1.6 to 1.8 | 97 to 100 |
+| Netty and the protobuf descriptors load beside the configuration (four runs) | 1.4 to 1.5 | 99 to 100 |
+| **Initial sizes that avoid four full collections** (four runs) | 1.2 to 1.4 | 99 to 100 |
+| Instead of those, no bytecode verification (four runs). Rejected, because it removes a check of the JVM | 1.1 to 1.5 | 94 to 96 |
+
+`benchmarks/large-release` adds the kills, the start of Python and the attributes of 10,000 files. It measured 1.47, 1.52 and 1.94 s at `8404384c`, and 1.90, 2.09 and 2.12 s at `875e8db3`, with a peak of 121 MiB in both.
+With 0.6 GB at `nice -10` it measured 1.79 to 1.94 s and 122 MiB. So neither target has a margin on this machine. The class data archive remains the largest known gain.

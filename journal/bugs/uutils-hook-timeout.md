@@ -51,6 +51,8 @@ gets a process id, which had reached it only after the hook's start.
 | **`/dev/shm`** | Outlives every process but not the kernel, like the run |
 | A record of finished runs instead | Its loss would kill the program that controls the robot |
 
+The name first had the directory's path, and a model tester hid a run by renaming the directory. It now has only the device and inode.
+
 `KilledSupervisorTest` kills each subset of a supervisor's four shells and a watchdog's three, with the others stopped, and with the same agent, the watchdog or the next agent as the successor.
 
 **Ignored signals.** Under `nohup`, the watchdog's hooks ignored SIGHUP. GNU's `timeout` had hidden that for the others. Neither the JVM nor a shell can restore a signal that was
