@@ -35,7 +35,7 @@ a robot loses contact, and `ActivationTimelines` takes each for one second inste
 The delay first applied from 100,000 robots on. Six such runs had no violation, but the storm's rate counts the reports that are acknowledged within its 60 s, and fell from 959,000
 to 949,000 and 952,000 in two of them. The saving there is half a core, so the threshold rose. The simulator counts a robot as stale 2 s later when the delay applies.
 
-**A summary period of 4 s** would halve every cost per frame. It was not built: `PartitionCounter` treats a summary of over 2 s as a backlog, and a canary's working time would trail its events by another second.
+**A summary period of 4 s** would halve every cost per frame. It was [built later](summary-period.md#a-double-period-from-250000-robots). The second packet below has since been [limited](rollback-burst.md).
 
 ## A lost order
 

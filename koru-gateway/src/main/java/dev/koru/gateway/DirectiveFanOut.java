@@ -50,8 +50,8 @@ final class DirectiveFanOut {
         this.shard = shard;
         this.sessions = sessions;
         this.fanOutTimer = fanOutTimer;
-        activeProber = new LossProber(eventLoop);
-        standbyProber = new LossProber(eventLoop);
+        activeProber = new LossProber(eventLoop, shard);
+        standbyProber = new LossProber(eventLoop, shard);
         standbyTimer = new DeadlineTimer(eventLoop, this::sendStandbyWithdrawals);
         remainingChangesTimer = new DeadlineTimer(eventLoop, this::sendRemainingChanges);
     }
@@ -62,7 +62,9 @@ final class DirectiveFanOut {
         long startNanos = eventLoop.getNanoTime();
         activeWithdrawalCount += sendWithdrawals(false, activeProber);
         fanOutTimer.record(eventLoop.getNanoTime() - startNanos, TimeUnit.NANOSECONDS);
-        if (activeWithdrawalCount <= SMALL_BURST_COUNT && !standbyTimer.isPending()) {
+        boolean delaysStandbys =
+                activeWithdrawalCount > SMALL_BURST_COUNT && shard.getView().isVeryLargeFleet();
+        if (!delaysStandbys && !standbyTimer.isPending()) {
             sendStandbyWithdrawals();
         } else if (!standbyTimer.isPending()) {
             long delayMillis =

@@ -185,9 +185,12 @@ final class FleetView {
      * notices a frozen gateway 1 s later on average. See journal/gateway-cpu.md.
      */
     int getAcknowledgementDelayMillis() {
-        return clusterView.fleet().getRobotNamesCount() >= RobotLimits.ACKNOWLEDGEMENT_DELAY_ROBOT_COUNT
-                ? RobotLimits.MAX_ACKNOWLEDGEMENT_DELAY_MILLIS
-                : 0;
+        return isVeryLargeFleet() ? RobotLimits.MAX_ACKNOWLEDGEMENT_DELAY_MILLIS : 0;
+    }
+
+    /** Returns whether fewer packets matter more than the soonest repair of a lost one. */
+    boolean isVeryLargeFleet() {
+        return clusterView.fleet().getRobotNamesCount() >= RobotLimits.ACKNOWLEDGEMENT_DELAY_ROBOT_COUNT;
     }
 
     boolean permitsDoublePeriod() {

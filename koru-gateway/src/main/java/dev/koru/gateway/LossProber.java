@@ -10,7 +10,7 @@ import java.util.List;
 /**
  * Sends a heartbeat behind each withdrawal that TCP has not acknowledged. If the withdrawal is lost, the robot's kernel then reports
  * the gap after one round trip, where a lone packet is retransmitted only after a further 200 ms or more. Many unacknowledged
- * withdrawals are in transit or in a queue, which more packets would overflow, so the probes wait until few are left. See
+ * withdrawals are in transit or in a queue, which more packets would overflow, so in a very large fleet the probes wait until few are left. See
  * journal/rollback-burst.md. Runs on the shard's event loop.
  */
 final class LossProber {
@@ -20,10 +20,12 @@ final class LossProber {
     private static final long CHECK_PERIOD_MILLIS = 20;
 
     private final EventLoop eventLoop;
+    private final Shard shard;
     private final DeadlineTimer timer;
     private final Deque<RobotSession> sessions = new ArrayDeque<>();
 
-    LossProber(EventLoop eventLoop) {
+    LossProber(EventLoop eventLoop, Shard shard) {
+        this.shard = shard;
         this.eventLoop = eventLoop;
         timer = new DeadlineTimer(eventLoop, this::sendProbes);
     }
@@ -37,14 +39,15 @@ final class LossProber {
     }
 
     private void sendProbes() {
+        int maxCount = shard.getView().isVeryLargeFleet() ? MAX_PROBE_COUNT : Integer.MAX_VALUE;
         List<RobotSession> unacknowledged = new ArrayList<>();
-        while (!sessions.isEmpty() && unacknowledged.size() <= MAX_PROBE_COUNT) {
+        while (!sessions.isEmpty() && unacknowledged.size() <= maxCount) {
             RobotSession session = sessions.removeFirst();
             if (session.hasUnacknowledgedData()) {
                 unacknowledged.add(session);
             }
         }
-        if (unacknowledged.size() > MAX_PROBE_COUNT) {
+        if (unacknowledged.size() > maxCount) {
             sessions.addAll(unacknowledged);
             timer.setDelay(CHECK_PERIOD_MILLIS);
             return;

@@ -3,9 +3,11 @@ package dev.koru.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.protocol.RevertOrders;
+import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.ClusterSettings;
 import dev.koru.protocol.wire.DesiredState;
+import dev.koru.protocol.wire.FleetChange;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.GrantRequest;
@@ -67,7 +69,16 @@ class LargeGatewayTest {
     }
 
     @Test
-    void orderReachesTheStandbyShortlyAfterTheActiveConnections() {
+    void orderReachesTheStandbyWithoutADelay() {
+        fixture.sendFromController(ORDER);
+
+        assertThat(robots).allMatch(robot -> robot.getLastUpdate().getRevertOrdersCount() == 1);
+        assertThat(standby.getLastUpdate().getRevertOrdersList()).containsExactly(ORDER);
+    }
+
+    @Test
+    void orderReachesTheStandbyOfAVeryLargeFleetShortlyAfterTheActiveConnections() {
+        enlargeFleet();
         fixture.sendFromController(ORDER);
         assertThat(robots).allMatch(robot -> robot.getLastUpdate().getRevertOrdersCount() == 1);
         assertThat(standby.messages).isEmpty();
@@ -110,7 +121,8 @@ class LargeGatewayTest {
     }
 
     @Test
-    void sendsLossProbesOnlyOnceFewOrdersAreUnacknowledged() {
+    void sendsLossProbesInAVeryLargeFleetOnlyOnceFewOrdersAreUnacknowledged() {
+        enlargeFleet();
         fixture.simulation.getNetwork().partition(List.of("gateway"), List.of("robot-1"));
         IntStream.range(2, ROBOT_COUNT)
                 .forEach(index -> fixture.simulation.getNetwork().setLatency("robot-" + index, Duration.ofMillis(100)));
@@ -213,6 +225,18 @@ class LargeGatewayTest {
                         .filter(robot -> robot.messages.stream().anyMatch(GatewayMessage::hasGrant))
                         .count())
                 .isBetween(expectedCount - 1L, expectedCount + 5L);
+    }
+
+    private void enlargeFleet() {
+        List<String> names = IntStream.range(0, RobotLimits.ACKNOWLEDGEMENT_DELAY_ROBOT_COUNT)
+                .mapToObj(index -> "other-" + index)
+                .toList();
+        fixture.publishUpdate(ViewUpdate.newBuilder()
+                .setFleetChange(FleetChange.newBuilder()
+                        .setAdditions(FleetTable.newBuilder()
+                                .addAllRobotNames(names)
+                                .addAllRobotCohortIds(Collections.nCopies(names.size(), 1)))));
+        fixture.runForMillis(50);
     }
 
     private void sendSavedOrder(Assignments assignments) {
