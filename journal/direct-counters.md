@@ -123,10 +123,33 @@ The 1,950 ms coincided with the start of another cluster on the same cores. The 
 in an earlier run beside other work (seed 31002, 15.1 s), the first election ended 8 s after the restart. A run of `watch-ingest-killed` with 2,000 robots (seed 31011) had 939 ms and no return, and then ended at a needless probe.
 
 **Needless probes are frequent at these incident rates.** Three of these 21 rollouts, and that run's second, had one before the onset, within 30 s of the robots' switch.
-One had 5 events in 62 robot-seconds for a cohort of 114 robots, with the controls at twice their baseline. A guess, not tested: events reach the gate a second or two before the working time of a new model.
+One had 5 events in 62 robot-seconds for a cohort of 114 robots, with the controls at twice their baseline. The guess was that events reach the gate a second or two before the working time of a new model. [It was mostly wrong](needless-probes.md).
 
 **Such a probe can hide real harm.** In the third rollout of `uplink`, a probe of the site withdrew all 532 canaries 33 s before the onset, and cleared after 77 s with "0 periods".
 They all returned to the tenfold model. No rule of the stage or the site decided. Probes of single cohorts began after 25 s and had withdrawn them all after 70 s, and the rollback needed their proof.
+
+## Three rollouts again
+
+The first six rows ran `de69f666` with the change of `e271b29c`, before the last changes to the probes' periods, and the others `875e8db3`. They had a raised priority on four cores, at a load of 90 to 210. Two runs shared those cores, except in the last two rows.
+
+| Scenario; seed | `onset_to_revert`, s | Evidence to the last robot's first revert, ms | Stored once, % |
+|---|---|---|---|
+| `watch-ingest-killed`; 46201 | 3.4, 4.6, 4.3 | 1,670, 232, 189 | |
+| `watch-ingest-stalled`; 46202 | 4.2, 4.2, 3.2 | 362, 1,105, 1,168 | |
+| `ingest-killed`; 46203 | 4.3, 2.8, 2.8 | 399, 359, 399 | |
+| `ingest-stalled`; 46206 | 4.9, 3.6, 2.5 | 1,524, 401, 151 | |
+| `uplink`; 46204 | 5.9, 4.3, [no rollback in 10 minutes](needless-probes.md#what-remains-the-imported-baseline) | 757, 493, none | 94, 94, 93 |
+| `uplink-replay`; 46205 | 15.4, 3.8, 5.4 | 12,173, 741, 2,124 | 66, 77, 75 |
+| `uplink`; 46207 | 6.9, 3.1, 2.8 | 635, 511, 43 | 88, 95, 94 |
+| `restart-all`; 46208 | 18.8, 12.5, 18.4 | 9,909, 10,470, 16,589 | |
+| `uplink-replay`; 46209 | 3.3, 3.9, 4.6 | 961, 592, 440 | 76, 77, 78 |
+
+In the rollout with 1,670 ms, the first order followed the reference gate by 248 ms, and the simulated robots' process then lagged by 1.5 s. In the one with 12,173 ms it lagged by 5.6 s, while another cluster started. The 1,524 ms
+had 1,024 between the saved rollback and the last revert. The 1,105 and 1,168 ms were not examined. The first rollouts of seeds 46205 and 46207 measured a low load, and so had links of 4.0 and 2.4 Mbit/s instead of 5.
+Needless probes of one or a few cohorts remain frequent at these rates: all three rollouts of `restart-all` had some. Nothing was changed for the replay, whose robots needed 33 to 43 s until 99% delivered again (seed 46205).
+
+**A proof with the leader killed** (`scenarios/probe-site.yaml` at `875e8db3`, one run each, no violation). A site with tenfold takeovers left the model after 70 s, and was rolled back after 649 s and 7 returns (seed 46302).
+With x500 it left after 0.9 s, and was rolled back after 224 s and 6 returns (seed 46303). The length of each return was not measured. Before the last changes to the periods, the first case was still undecided after 13 minutes (seed 46301).
 
 ## What remains
 

@@ -28,7 +28,7 @@ The first two changes together left 6 of the 200 trials with a probe, and none o
 
 The third rollout of `uplink` (seed 46204) repeated the original failure, after these changes. The controls' raw rate was about the same in its first and third rollout (97 and 104 an hour), but the share
 that the debounce counted grew from 39 to 61%, which put them at 2.6 times the imported baseline. The debounce hid most of the tenfold harm, so the arms differed by only x3.4, which `SiteRule` does not roll back.
-A probe withdrew the site 9 s after the onset, took the old model's level for a continued rise, and cleared after 40 s. A second probe withdrew it again after 5.6 s, where the washout had made that 70 s.
+A probe withdrew the site 9 s after the onset, took the old model's level for a continued rise, and cleared after 40 s. A second probe withdrew it again after 5.6 s, where the washout had made that 70 s. Its proof had not ended when the run did, eight minutes later.
 
 | Option | Why it was not built |
 |---|---|
