@@ -38,10 +38,10 @@ which is unmeasured at 42,000.
 
 `report-storm` and `component-storm` with 6,700 robots and five incidents per robot-hour, on six cores of a busy machine. No history had a violation.
 
-| | One component | Three | Three at `cb05de8f`, one run |
+| | One component | Three | Three at `cb05de8f` |
 |---|---|---|---|
-| `evidence_to_revert`, ms | 333; 540 | 327; 185; 479 | 979 |
-| Order to the last robot, ms | 304; 489 | 183; 389; 444 | 832 |
+| `evidence_to_revert`, ms | 333; 540; 770 | 327; 185; 479 | 979; 462 |
+| Order to the last robot, ms | 304; 489; 231 | 183; 389; 444 | 832; 422 |
 
 The first runs are of `03ca29b9` (seed 9971), and the others of `fb3bbd3b` (9972, 9973). Three components are no slower than one here, but these runs vary by a factor of two.
 
