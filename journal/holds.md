@@ -63,6 +63,26 @@ which the test also uses, so real obstructions that are longer will hold more. T
 Two mistakes showed in tests. A release in the tick after the probe's start found no entry of the hold, so the start now writes it. And the probe had raised the detector's
 odds without any event, which started the next probe at once.
 
+## A good model at a site without events
+
+With 24 real agents, one probe of a command's hold needed 23 minutes to clear a good model, and a second was undecided after 31. A period lasts for a planned
+number of events, up to an hour, and most coins give the old model. A site without events shows nothing in either arm.
+
+| Option | Result |
+|---|---|
+| Count an open return toward the clear | Not built. The wait for the first coin remains, and with a history of no events a return expects none |
+| A higher probability of a return | Not built. The wait is shorter but still unbounded, and each return proves less |
+| **One return of all cohorts without a coin, until the first sign of the rise** | Built. The same run cleared after 235 s. A clear spends no error budget, so it needs no randomization |
+
+- The first version began 35 s after the upload, and `ComponentSiteNodeTest` failed: a site that a person had reverted was back on the model before anyone could answer the page. Commands now wait for 5 minutes.
+- A site node's hold with a moderate ratio gets no screening. Its site has events, and the screening's two or three prove nothing.
+- The probe of a `crash` guard has fixed periods, and no screening.
+
+## The checker's rule for a probe's old model
+
+`ObeyedHolds` requires a grant for the return after a release, unless the released model is the old one of a probe. Removing that exception would need the
+agent to wait for a grant before it leaves a suspected model, which is the one switch that must never wait. It stays, and P2 now states it.
+
 ## Defects that the checks found
 
 | Check | Defect |
@@ -82,7 +102,7 @@ odds without any event, which started the next probe at once.
 | 4903 | 16.8 s | 2.2 s | 493 s | stopped after 10 minutes |
 
 Seed 4903 probed the harmed site as one scope of 6 robots. `RobotHoldTest` reproduces the wait, but not the unrecognized flood of 3 robots, so that half of the fix is unconfirmed.
-No run has reached the end of the script. Its floods have one event a second, so the present default misses 30 s for about one robot in 80.
+With the screening return, seed 4911 reached the end of the script without a violation: the last hold after 18.6 s, the rollback after 396 s and the clear after 19 minutes. Its floods have one event a second, so the present default misses 30 s for about one robot in 80.
 
 `tools/promise_check/site_credential.py` had no violation on either release. Its controls, with a node's key, opened the controller's port, served both agents and reverted all four robots.
 

@@ -26,3 +26,16 @@ There are no controls, and the outage may have raised the incidents itself. The 
 about 41 replays of 3,000 robots. One started a probe and paged, for a cohort with 667 pick failures where 83 were expected. No trial was rolled back.
 
 In `LateHarmTest`, x10 for 40 minutes, a flood of 3 minutes and x30 in one cohort each page and start a probe within 5 s of their arrival, two hours after their end.
+
+## Pages for good models
+
+Later seeds paged in 2 to 4 of 900 site outages, and in 2 of 12 replays of 3,000 robots. The counts of the other metrics showed two shocks at once (x30 in all metrics for
+5 minutes) and a lasting change of a cohort (x7 in all for three hours). Nothing in one site's late data separates those from harm of the same size.
+
+| Change | Result |
+|---|---|
+| The null hypothesis includes a lasting change of x3 in a site or x5 in a cohort, and two shocks | No finding in 60 replays |
+| A cohort's level is at least its site's | A test had found a cohort without picks, in which the site's shock showed in only one metric |
+| The level omits metrics without any event | A guessed baseline had diluted it. With all three, no finding in 100 replays of a new seed |
+
+The price is that all metrics must rise x10 instead of x5 over four hours. The timely detectors find a smaller rise that continues.

@@ -66,8 +66,26 @@ The event streams of 997 good outages at 1,400 robots, and of 156 harmed ones, w
 In one of 30 trials, a flood in one small cohort of a good model held a site of 205 robots, and marked each as flooded. The probe assumed 20 events a second,
 took 26 events of four robots in its return for the same flood, and rolled back when they ended. The mark now needs half of the site's robots.
 
+## Third tuning
+
+Each row has 160 trials of `drawn-harm.yaml` with seed 11, and about 1,260 good outages in a denser variant of `good-life.yaml`. Medians of excess incidents differ by about 3 by chance.
+The first row has 200 trials. The last three also have the periods that stop at bounds.
+
+| Variant | Until the hold | After it | In all | Cost |
+|---|---|---|---|---|
+| Before | 23 | | 60 | 3.3% needless holds |
+| A test of every window, without the posterior odds | 15 | 37 | 61 | 61% needless holds: it lacks the model of shocks |
+| Tolerated ratio 1.9, strength 5.5 | 22 | 30 | 59 | |
+| The same, with returns half as often; a quarter as often | 22 | 27; 23 | 54; 53 | The verdict takes 1.5 and 2 times as long |
+| A prior onset rate of 4e-6, strength 5 | 19 | 27 | 53 | 4.7% needless holds |
+| The same, with rarer returns that have no washout | 19 | 16 | 42 | With an undeclared warm-up of x3, 8 of 60 good models were rolled back, against 1 |
+| Rarer still, and a level of 0.001 | 19 | 13 | 39 | The error budget has no such share left |
+| No washout only from odds of 7 to 1 | 19 | 22 | 49 | Periods on the old model alone reach those odds, and a test with a warm-up then got no clear |
+
+None is built. On the new seed 494001, the higher prior and strength 5, with a pace of 0.05 to 0.08 for these probes and with washouts, gave 26 until the hold and 54 in all, against 31 and 70 without.
+A variant with the same detector placed 40 needless holds in 965 outages (4.1%). That change is worth adopting, but has had no complete run of the seeded simulation.
+
 ## What remains
 
-The probe after the reconnection costs more excess incidents than the outage. Its exact test starts from nothing, because the node's evidence has no randomization. A share of the error
-budget for the probes of holds, which are rare, would shorten it. A site of 24 robots without any events needed 23 minutes to clear a good model. In a second run, two returns had expected only 2.8 events after 31 minutes.
-The robots are on the model during the returns, so a clear that counted an open return would come sooner.
+The probe costs as many excess incidents as the outage. Its exact test needs about 8 nats and starts from nothing, because the node's evidence has no randomization.
+The washouts are 40% of its cost. They could be skipped safely if the gate saved what the first minute after the rollout's own switches had shown.
