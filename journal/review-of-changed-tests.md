@@ -68,3 +68,36 @@ The agent finds a run id only through a live supervisor. It could save the id, a
 
 `docs/guarantees.md` and `docs/reverts.md` weaken no promise for supported programs since `9eedafde`. They add holds, pins and emergency keys as causes of a switch or an order.
 The deleted limits concern older programs. One of them became worse, as the changelog says: a second rollback in a row stops a robot whose agent is 0.1.0.
+
+## Changes since `cb05de8f`
+
+A second reviewer, also a model that wrote none of the changes, read every change to an existing test, checker, scenario, mutation and script. It ran none of them.
+
+The first three rows break the rule that a failing test keeps its workload and seed.
+
+| Weaker | Commit | Difference |
+|---|---|---|
+| `SeedRun` | `50063644` | After seeds 41 and 65 failed, runs with several components end all harm before their last rollouts. So nothing requires a good model's promotion beside a promoted bad one. The operator could have recalled that model instead |
+| `ComponentsIT` | `5124f6f8` | After offset 171 failed, it skips seeds until 4 or 5 of 9 canaries are shared. The assertions are the same, and the excluded case is a known issue without a test |
+| `WatchEvidenceTest` | `4e1983bc` | The test of an unaffected metric's ratio runs with probes off, which is not the default. Its seeds and tolerances are the same |
+| `DecidedModels` | `875e8db3` | Two more excuses for a moved robot's stop, after seed 4610464 failed. Both are narrow, and have a unit test with a negative case |
+| `CohortAssignment` | `b380440c` | A probe that ends in a freeze window excuses the old model for the rest of the rollout, also after the window. No seed needed that |
+| `ExactTimelines` | `b380440c` | Any model is accepted between a disk failure without stored summaries and a crash. That is a known issue, but no seed needed the exemption |
+| `LargeGatewayTest` | `d3a176e5` | An order's settlement may take about 3 s instead of 165 ms, as the gateway now spreads it. Its arrival on the standby is no longer asserted |
+| `ReportExportTest` | `ee000255` | One segment's sums no longer take several pages, so that assertion is gone. `StoredSumsTest` covers a page's deadline, but nothing covers its limit of 10,000 sums |
+
+| As strict or stricter | Verdict |
+|---|---|
+| `watch.test.js` (`fb3bbd3b`) | The same tolerances, against the scenario's true rate instead of the gate's own baseline |
+| `CompatibleModels` | Stricter: the exemption of `46757c1f` is gone |
+| `SeedRun`, otherwise | Stricter: labeled stages, scoped tokens, exposure and rollout exports |
+| `FloodEvidenceTest` | Stricter: two expected failures must now pass |
+| `a50953e9`, `3c680a31`, `7db97922` | They change no existing test |
+| `DownloadWindowTest` | The same limits, and two more cases. Its link now has handshakes, and spreads background downloads over 10 s as the agent does |
+| `HookRunnerTest`, `HookWatchdogTest` | The detached process still has one marker, now the run id, because the supervisor id is gone |
+| `MovedRobotTest`, `SplitStateTest` | The same cohorts, read from the reports instead of their sums. `ReportExportTest` checks sums across moves |
+| `component-scope.patch`, `.ci/checks/s3`, `.ci/checks/uutils`, the other tests | New cases, or adapted to changed signatures and output |
+
+No existing scenario or script under `tools/` changed, and 7 is the only new feature level.
+No promise became weaker. P2 now says that a return from a hold needs no grant if it is itself a revert, which `ObeyedHolds` already allowed.
+In the largest fleets, `rollback --wait` returns up to 12 s after the reverts, and a standby gets its order up to 250 ms later. P4 keeps its 30 s.
