@@ -60,3 +60,12 @@ Ending the drain once every gateway has confirmed the new routing was not built.
 Of the 250 ms, 110 covered a gateway's flush interval. Gateways now flush when the routing changes, so 140 ms leave the same margin.
 Two runs had a freshness p99 of 815 and 679 ms and a longest wait of 1.4 and 1.3 s, and the robots' dial rate did not rise in the splits.
 Their storms lasted 60 s instead of 45, which by itself lowers the percentile, so the longest wait is the fairer comparison.
+
+## The last run with 42,000 robots
+
+`scenarios/load/partition-split.yaml` splits twice in a report storm, with an ingest node killed in the second split. One run
+of `f741acb2` with 42,000 robots on 16 virtual machines (seed 8107, the parent's leader killed by a script during the second command)
+lost no report and counted none twice. The commands took 3.1 and 2.0 s, which includes a warm-up on the new replicas.
+Freshness p99 over the 60 s storm was 679 ms, against a target of 1 s, and 1.2 s in its worst 5 s: the summaries of the sites that move wait for up to 1.3 s,
+while their state is handed over. The robots dialed 108 to 158 connections per 5 s during the splits, and about 170 before them.
+The simulated robots lagged by at most 66 ms.

@@ -96,3 +96,22 @@ These figures are from the first release, with 1,000,000 offline robots in 60,00
 | `koru fleet import-history`, 420,000 rows | 12.3 (13.0) s |
 | `koru rollout start`; a rollback | 6.9 (7.5) s; 50 (53) ms |
 | Rollout page | 0.79 (1.78) s |
+
+## The last run with 42,000 robots
+
+It predates `9eedafde`. Cells are the median and, in parentheses, the worst sample, first calls included. Misses are bold.
+
+This is one run of `--skip-inventory --skip-side-load`, with 42,000 connected robots in the widest gated stage. Servers, robots
+and clients had 15 vCPUs of a 32-vCPU AMD EPYC virtual machine, whose other vCPUs were busy.
+
+| | Target | Time |
+|---|---|---|
+| Status; explanation | 100 ms | 11 (31); 12 (38) ms |
+| Progress; worst robots | 200 ms | 8 (22); 22 (41) ms |
+| Fleet summary; one site's; robot list; stuck robots | 200 ms | 13 (31); 9 (19); 22 (54); 19 (29) ms |
+| Timeline; audit filter | 200 ms | 10 (31); 7 (10) ms |
+| Rollout page | 1 s | 0.45 (0.75) s |
+| Fleet page; robot page; audit page | 1 s | 0.37 (0.50); 0.24 (0.28); 0.25 (0.26) s |
+| `koru rollout status`; `explain`, mostly JVM start-up | 1 s | 0.99 (**1.10**); **1.04 (1.10) s** |
+
+On 12 vCPUs that other jobs also used, the rollout page took 1.17 s.
