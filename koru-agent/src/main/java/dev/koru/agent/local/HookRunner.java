@@ -170,6 +170,13 @@ public final class HookRunner {
         return processCount > 0;
     }
 
+    /** Kills the unfinished {@code activate} hooks and watchdogs of earlier agents. A {@code safe_stop} continues. */
+    void killPreviousSwitches() {
+        previousRuns.stream()
+                .filter(run -> run.failurePolicy() == FailurePolicy.KILL_PROGRAMS && records.hasRecord(run))
+                .forEach(this::killRun);
+    }
+
     /** Kills the runs of earlier agents that have not finished since this one started. */
     private void killPreviousRuns() {
         previousRuns.stream().filter(records::hasRecord).forEach(this::killRun);

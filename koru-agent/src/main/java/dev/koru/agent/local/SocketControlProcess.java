@@ -54,6 +54,7 @@ public final class SocketControlProcess extends LocalControlProcess {
 
     private final Options options;
     private final String componentLabel;
+    private final HookRunner hookRunner;
     private final SafeStopHook safeStop;
     private final ModelChecker checker;
     private final DeadlineTimer attachTimer;
@@ -81,8 +82,8 @@ public final class SocketControlProcess extends LocalControlProcess {
 
     public SocketControlProcess(EventLoop eventLoop, Options options, HookRunner hookRunner, ModelChecker checker) {
         super(eventLoop);
-        attachTimer = new DeadlineTimer(
-                eventLoop, () -> Objects.requireNonNull(listener).onAssignmentConfirmed());
+        this.hookRunner = hookRunner;
+        attachTimer = new DeadlineTimer(eventLoop, this::onAttachTimeout);
         loadTimer = new DeadlineTimer(eventLoop, this::onLoadTimeout);
         this.options = options;
         componentLabel = hookRunner.describeComponent();
@@ -380,6 +381,11 @@ public final class SocketControlProcess extends LocalControlProcess {
         }
     }
 
+    private void onAttachTimeout() {
+        hookRunner.killPreviousSwitches();
+        Objects.requireNonNull(listener).onAssignmentConfirmed();
+    }
+
     private void attachClient(SocketClient client, int version, Listener events) {
         if (attachment != null) {
             SocketClient previous = attachment.getClient();
@@ -392,6 +398,8 @@ public final class SocketControlProcess extends LocalControlProcess {
             eventLoop.schedule(REPLACED_CLIENT_CLOSE_DELAY, previous::close);
             onClientClosed(previous);
         }
+        // The previous agent may have had an activate hook, which must not switch after this client has confirmed a revert.
+        hookRunner.killPreviousSwitches();
         attachTimer.cancel();
         awaitingPreviousProcess = false;
         options.attachmentListener().accept(true);

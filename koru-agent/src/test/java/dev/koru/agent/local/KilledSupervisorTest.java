@@ -2,11 +2,14 @@ package dev.koru.agent.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.agent.control.ControlProcess;
 import dev.koru.agent.local.HookRunner.FailurePolicy;
 import dev.koru.protocol.Components;
 import dev.koru.protocol.ModelDigests;
+import dev.koru.runtime.EventLoop;
 import dev.koru.testkit.Simulation;
 import java.io.IOException;
+import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -174,6 +178,36 @@ class KilledSupervisorTest {
         waitForExitOfHookAndProgram();
     }
 
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void nextAgentWithoutHooksKillsASwitchBeforeItConfirmsARevert(boolean byWatchdog, boolean attaches) throws Exception {
+        HookRunner previousRunner = createRunner(HANGING_HOOK);
+        if (byWatchdog) {
+            new HookWatchdog(previousRunner).scheduleRevert(DIGEST, Optional.empty(), 1);
+        } else {
+            startHook(previousRunner, HANGING_HOOK, LONG_TIMEOUT, FailurePolicy.KILL_PROGRAMS);
+        }
+        ProcessHandle program = waitForProcess("program");
+        Simulation simulation = new Simulation(1);
+        SocketControlProcess control = startSocketControlProcess(simulation);
+        assertThat(isRunning(program)).isTrue();
+
+        if (attaches) {
+            try (SocketChannel unconnected = SocketChannel.open()) {
+                SocketClient client = new SocketClient(unconnected) {
+                    @Override
+                    void send(ControlResponse response) {}
+                };
+                control.handleRequest(client, new ControlRequest.Attach(2, null));
+            }
+        } else {
+            simulation.runFor(Duration.ofMinutes(1));
+            assertThat(control.isSwitchPending()).isFalse();
+        }
+
+        waitForExitOfHookAndProgram();
+    }
+
     @Test
     void programOfACompletedHookOutlivesTheWatchdogAndTheNextAgent() throws Exception {
         HookRunner runner = createRunner(List.of("true"));
@@ -311,6 +345,29 @@ class KilledSupervisorTest {
             assertThat(attemptCount).as("attempts to see the condition").isLessThan(3000);
             Thread.sleep(10);
         }
+    }
+
+    private SocketControlProcess startSocketControlProcess(Simulation simulation) {
+        EventLoop eventLoop = simulation.addMachine("robot").start().createEventLoop("agent");
+        SocketControlProcess control = new SocketControlProcess(
+                eventLoop,
+                new SocketControlProcess.Options(directory, LONG_TIMEOUT, true, deadline -> {}, false, attached -> {}),
+                new HookRunner(eventLoop, Components.MAIN, Hooks.NONE, directory, directory),
+                (digest, onResult) -> onResult.accept(true));
+        control.start(new ControlProcess.Listener() {
+            @Override
+            public void onSafePoint(String digest) {}
+
+            @Override
+            public void onModelRunning(String digest) {}
+
+            @Override
+            public void onModelFailed(String digest) {}
+
+            @Override
+            public void onAssignmentConfirmed() {}
+        });
+        return control;
     }
 
     private HookRunRecords createRecords() {
