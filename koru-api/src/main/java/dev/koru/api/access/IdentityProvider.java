@@ -79,6 +79,11 @@ public record IdentityProvider(
         return actor.contains(ACTOR_SEPARATOR);
     }
 
+    /** Returns whether {@code actor} names a caller of the provider {@code providerName}. */
+    public static boolean isActorOf(String actor, String providerName) {
+        return actor.startsWith(providerName + ACTOR_SEPARATOR);
+    }
+
     /** Returns the actor for a JWT whose {@code nameClaim} is {@code userName}. */
     public String formatActor(String userName) {
         return name + ACTOR_SEPARATOR + userName;

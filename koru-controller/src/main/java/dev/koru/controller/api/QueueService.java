@@ -110,6 +110,12 @@ final class QueueService {
     }
 
     private CompletableFuture<ControllerState> startRollout(ControllerState state, QueueEntry entry) {
+        // The entry has no claims, so changed rules cannot be evaluated again.
+        if (entry.hasExternalToken()
+                && !state.getAccess().getIdentityProvidersList().contains(entry.getIdentityProvider())) {
+            return CompletableFuture.failedFuture(ApiException.forbidden(
+                    "the identity provider of '" + entry.getActor() + "' was changed or deleted; queue the rollout again"));
+        }
         // An actor without a token has no limits.
         return entry.getActorHasToken()
                         && AccessControl.findToken(state, entry.getActor()).isEmpty()

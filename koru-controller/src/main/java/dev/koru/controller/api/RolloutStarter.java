@@ -133,6 +133,9 @@ final class RolloutStarter {
                 "rollout.start",
                 spec.name(),
                 "model " + spec.model() + ", from the queue");
+        if (entry.hasExternalToken()) {
+            command.setExternalToken(entry.getExternalToken());
+        }
         return requests.prepareAndSave(
                 command,
                 state -> prepareStart(state, spec, false).thenApply(start -> {

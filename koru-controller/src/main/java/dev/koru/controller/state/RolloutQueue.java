@@ -1,6 +1,7 @@
 package dev.koru.controller.state;
 
 import dev.koru.api.ApiException;
+import dev.koru.api.access.IdentityProvider;
 import dev.koru.controller.proto.ChangeQueue;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
@@ -115,10 +116,17 @@ public final class RolloutQueue {
                     "the queue has its maximum of " + MAX_ENTRY_COUNT + " rollouts; see 'koru rollout queue'");
         }
         String actor = transaction.getOrigin().getActor();
-        state.addQueue(added.toBuilder()
+        QueueEntry.Builder entry = added.toBuilder()
                 .setActor(actor)
                 .setActorHasToken(AccessControl.findToken(state, actor).isPresent())
-                .setEpochMillis(transaction.getOrigin().getEpochMillis()));
+                .setEpochMillis(transaction.getOrigin().getEpochMillis());
+        if (IdentityProvider.isExternalActor(actor)) {
+            entry.setExternalToken(transaction.findActorToken().orElseThrow());
+            state.getAccess().getIdentityProvidersList().stream()
+                    .filter(provider -> IdentityProvider.isActorOf(actor, provider.getName()))
+                    .forEach(entry::setIdentityProvider);
+        }
+        state.addQueue(entry);
     }
 
     private static int getIndex(ControllerStateOrBuilder state, long entryId) {

@@ -12,7 +12,9 @@ import dev.koru.api.access.Role;
 import dev.koru.api.fleet.Selector;
 import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.Decision;
+import dev.koru.api.rollout.QueuedRollout;
 import dev.koru.api.rollout.RollbackRequest;
+import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.protocol.FeatureLevels;
@@ -20,6 +22,8 @@ import java.net.URI;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The callers of an identity provider have no token record, so their commands carry their permissions. */
 class ExternalActorTest {
@@ -66,9 +70,49 @@ class ExternalActorTest {
         assertThat(cluster.await(access.listAppliedProviders())).containsExactly(provider);
     }
 
+    @Test
+    void queuedRolloutStartsWithTheCallersRole() {
+        enqueueRollout();
+        setProvider("corp");
+
+        rollBack(createContext("main"));
+        cluster.runSeconds(5);
+
+        assertThat(fixture.getStatus("next").state()).isEqualTo(RolloutState.RUNNING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void queuedRolloutFailsAfterAChangeOfItsProvider(boolean deleted) {
+        enqueueRollout();
+        if (deleted) {
+            cluster.mutate((api, context) -> api.access().deleteProvider(context, "corp"));
+        } else {
+            setProvider("corp", "groups=b");
+        }
+
+        fixture.rollBack(PolicyFixture.ADMIN, "release", null);
+        cluster.runSeconds(5);
+
+        assertThat(cluster.<List<QueuedRollout>>call(api -> api.rollouts().listQueue()))
+                .singleElement()
+                .satisfies(entry -> assertThat(entry.failure()).contains("was changed or deleted"));
+    }
+
+    private void enqueueRollout() {
+        setProvider("corp");
+        cluster.registerModel("v3", false);
+        RolloutSpec spec = PolicyFixture.createSpec("next", "v3", Selector.ALL, 50);
+        cluster.call(api -> api.rollouts().enqueueRollout(createContext("main"), spec));
+    }
+
     private IdentityProvider setProvider(String name) {
+        return setProvider(name, "groups=a");
+    }
+
+    private IdentityProvider setProvider(String name, String claim) {
         IdentityProvider.RoleRule rule =
-                new IdentityProvider.RoleRule(List.of("groups=a"), Role.OPERATOR, List.of("main"));
+                new IdentityProvider.RoleRule(List.of(claim), Role.OPERATOR, List.of("main"));
         IdentityProvider provider = new IdentityProvider(
                 name,
                 URI.create("https://provider.invalid"),
