@@ -398,7 +398,8 @@ public final class SocketControlProcess extends LocalControlProcess {
             eventLoop.schedule(REPLACED_CLIENT_CLOSE_DELAY, previous::close);
             onClientClosed(previous);
         }
-        // The previous agent may have had an activate hook, which must not switch after this client has confirmed a revert.
+        // The previous agent may have had an activate hook, which must not switch after this client has confirmed a
+        // revert.
         hookRunner.killPreviousSwitches();
         attachTimer.cancel();
         awaitingPreviousProcess = false;

@@ -180,7 +180,8 @@ class KilledSupervisorTest {
 
     @ParameterizedTest
     @CsvSource({"false,false", "false,true", "true,false", "true,true"})
-    void nextAgentWithoutHooksKillsASwitchBeforeItConfirmsARevert(boolean byWatchdog, boolean attaches) throws Exception {
+    void nextAgentWithoutHooksKillsASwitchBeforeItConfirmsARevert(boolean byWatchdog, boolean attaches)
+            throws Exception {
         HookRunner previousRunner = createRunner(HANGING_HOOK);
         if (byWatchdog) {
             new HookWatchdog(previousRunner).scheduleRevert(DIGEST, Optional.empty(), 1);

@@ -65,7 +65,8 @@ final class Conclusion {
         return summary.status().watchedUntil() != null
                 ? "The gate watches it until " + formatValue(summary.status().watchedUntil()) + "."
                 : findLastDecision(summary, DecisionKind.WATCH_END)
-                        .map(end -> "The gate's watch ended at " + formatValue(end.savedAt()) + ". The reason at that time: " + end.reason())
+                        .map(end -> "The gate's watch ended at " + formatValue(end.savedAt())
+                                + ". The reason at that time: " + end.reason())
                         .orElse("The gate does not watch it.");
     }
 

@@ -113,8 +113,8 @@ final class QueueService {
         // The entry has no claims, so changed rules cannot be evaluated again.
         if (entry.hasExternalToken()
                 && !state.getAccess().getIdentityProvidersList().contains(entry.getIdentityProvider())) {
-            return CompletableFuture.failedFuture(ApiException.forbidden(
-                    "the identity provider of '" + entry.getActor() + "' was changed or deleted; queue the rollout again"));
+            return CompletableFuture.failedFuture(ApiException.forbidden("the identity provider of '" + entry.getActor()
+                    + "' was changed or deleted; queue the rollout again"));
         }
         // An actor without a token has no limits.
         return entry.getActorHasToken()

@@ -111,8 +111,7 @@ class ExternalActorTest {
     }
 
     private IdentityProvider setProvider(String name, String claim) {
-        IdentityProvider.RoleRule rule =
-                new IdentityProvider.RoleRule(List.of(claim), Role.OPERATOR, List.of("main"));
+        IdentityProvider.RoleRule rule = new IdentityProvider.RoleRule(List.of(claim), Role.OPERATOR, List.of("main"));
         IdentityProvider provider = new IdentityProvider(
                 name,
                 URI.create("https://provider.invalid"),
