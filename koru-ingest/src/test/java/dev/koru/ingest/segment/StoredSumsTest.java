@@ -172,6 +172,21 @@ class StoredSumsTest {
         assertThat(ExpectedSums.flattenSums(pages.getSumsList())).isEqualTo(sumReports(ReportQuery.newBuilder()));
     }
 
+    /** A boundary in every second gives most reports their own sum. The clock is constant, so no deadline ends a page. */
+    @Test
+    void aPageEndsAtTenThousandSums() {
+        ReportQuery.Builder query = ReportQuery.newBuilder();
+        for (int offsetMillis = 0; offsetMillis < SPAN_MILLIS; offsetMillis += 1000) {
+            query.addBoundaryEpochMillis(RandomSegments.START_MILLIS + offsetMillis);
+        }
+
+        StoredReportPage pages = readAll(query.clone().setSummed(true));
+
+        assertThat(pages.getSumsCount()).isBetween(11_000, 19_000);
+        assertThat(pageCount).isEqualTo(2);
+        assertThat(ExpectedSums.flattenSums(pages.getSumsList())).isEqualTo(sumReports(query));
+    }
+
     private static long drawTime(SplittableRandom random) {
         return RandomSegments.START_MILLIS + random.nextInt(SPAN_MILLIS);
     }
