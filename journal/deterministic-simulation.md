@@ -56,11 +56,9 @@ A run of 500 seeds from 4600001 at `cb05de8f` was stopped before its end, becaus
 The next 500, from 4610001 at `8ea9ca9f`, had two failures. In 4610333, a directive crossed the `Hello` that activated a standby, and passed for a round trip of a few milliseconds. The robot then saw a queue of 250 ms
 that did not exist, and paced its raw reports to 16 bytes a second. Only the first `Hello` is now timed. 4610464 was an error of the checker.
 
-Four changes were to the checks:
+Two changes were to the checks:
 
 | Check | Change |
 |---|---|
-| `ExactTimelines` | It omits the time before a crash in which the robot's disk failed and no summary was stored, as in seed 30118. That seed passes at `cb05de8f` and before `6a72c838` without this, so only a unit test shows it |
-| `CohortAssignment` | A cohort may stay on the old model if its probe ended in a freeze window. No seed has needed that |
 | `DecidedModels` | A moved robot may stop although it has stored a model that a probe has withdrawn from its new cohort, or whose promotion that cohort never copied (seed 4610464) |
-| The last rollouts of several components | All harm ends before them. A promoted bad model had gone on, and the gate rightly probed the good ones beside it for over 300 s (seeds 41 and 65) |
+| The last rollouts of several components | The operator first rolls back each promoted bad model, and waits for the confirmation. A promoted bad model had gone on, and the gate rightly probed the good ones beside it for over 300 s (seeds 41 and 65) |

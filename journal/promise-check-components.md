@@ -72,7 +72,7 @@ Five of these have since been repaired:
 
 Seeds with requirements had also discarded every violation of `ROBOT_STOPPED` and `SWITCH_WITHOUT_DECISION`. They now accept only a switch that a requirement forces.
 That check does not bound the length of a stop. One run with holds (seed 30118, before `6a72c838`) failed `ExactTimelines`: the partitions were down, the robot's disk failed, and
-its agent then crashed, so nothing had recorded the candidate's last 31 s. The checker now [excuses that time](deterministic-simulation.md#what-later-seeds-found).
+its agent then crashed, so nothing had recorded the candidate's last 31 s. That is a known issue, which the checker does not excuse. The seed no longer reaches it.
 
 The gate's tests at `80b432bc`, before any later repair:
 

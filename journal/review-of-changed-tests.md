@@ -73,7 +73,7 @@ The deleted limits concern older programs. One of them became worse, as the chan
 
 A second reviewer, also a model that wrote none of the changes, read every change to an existing test, checker, scenario, mutation and script. It ran none of them.
 
-The first three rows break the rule that a failing test keeps its workload and seed.
+The first three rows broke the rule that a failing test keeps its workload and seed. Four rows have since been [restored](#restored).
 
 | Weaker | Commit | Difference |
 |---|---|---|
@@ -101,3 +101,13 @@ The first three rows break the rule that a failing test keeps its workload and s
 No existing scenario or script under `tools/` changed, and 7 is the only new feature level.
 No promise became weaker. P2 now says that a return from a hold needs no grant if it is itself a revert, which `ObeyedHolds` already allowed.
 In the largest fleets, `rollback --wait` returns up to 12 s after the reverts, and a standby gets its order up to 250 ms later. P4 keeps its 30 s.
+
+### Restored
+
+| Test | Now |
+|---|---|
+| `CohortAssignment`, `ExactTimelines` | Both exemptions are reverted, with their unit tests. A seed that reaches either case fails |
+| `SeedRun` | Bad models keep their harm. Before the last rollouts of several components, the operator rolls back each promoted bad model, and every robot must confirm that within 60 s. Still nothing requires a good model's promotion beside a promoted bad one |
+| `ReportExportTest` | Unchanged, but `StoredSumsTest` now requires a second page for more than 10,000 sums, and the same totals as the reports |
+
+With these changes, seeds 1 to 100 passed in one run, with 2,615 faults and 142 probes. Seeds 30118 and 73001527 passed too.

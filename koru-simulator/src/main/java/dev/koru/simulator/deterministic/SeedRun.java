@@ -12,6 +12,7 @@ import dev.koru.api.report.TotalsQuery;
 import dev.koru.api.robot.TimelineQuery;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
+import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.protocol.Components;
 import dev.koru.simulator.history.Bounds;
 import dev.koru.simulator.history.DecisionLog;
@@ -305,15 +306,14 @@ public final class SeedRun {
         }
         requirements.ifPresent(VirtualRequirements::stopRequiring);
         Map<VirtualOperator, VirtualModel> models = new LinkedHashMap<>();
-        // A bad model of one component must not run beside the good ones of the others, which the gate would rightly
-        // probe.
-        if (!otherComponents.isEmpty()) {
-            fleet.endHarm();
-        }
+        // A bad model of one component must not run beside the good ones of the others.
         operators.stream()
                 .skip(1)
                 .forEach(each -> retryCommand(
                         "end a rollout", () -> each.findActiveRollout().ifPresent(each::rollBack)));
+        if (!otherComponents.isEmpty()) {
+            operators.forEach(this::rollBackPromotedBadModels);
+        }
         operators.forEach(each -> retryCommand("start a rollout", () -> {
             each.findActiveRollout().ifPresent(each::rollBack);
             models.put(each, each.startRollout(false));
@@ -333,6 +333,19 @@ public final class SeedRun {
                 "revoke a robot",
                 () -> operator.revokeRobot(revoked.getMachine().getName()));
         simulation.runFor(Duration.ofSeconds(4));
+    }
+
+    /** Waits for the confirmation of each rollback, as {@code rollout rollback --wait} does. */
+    private void rollBackPromotedBadModels(VirtualOperator owner) {
+        AtomicReference<List<RolloutStatus>> rollouts = new AtomicReference<>(List.of());
+        retryCommand("list the rollouts", () -> rollouts.set(owner.listPromotedBadRollouts()));
+        for (RolloutStatus rollout : Objects.requireNonNull(rollouts.get())) {
+            retryCommand("roll back " + rollout.name(), () -> owner.rollBack(rollout));
+            waitUntil(
+                    "confirm the rollback of " + rollout.name() + " on every robot",
+                    RECOVERY_TIMEOUT,
+                    owner::isLastRollbackConfirmed);
+        }
     }
 
     private void promoteOnAllRobots(VirtualOperator promoter, VirtualModel model) {
@@ -404,9 +417,6 @@ public final class SeedRun {
                 operator.getRevocationMillis(),
                 faults.listMajorityLosses(),
                 faults.listOutages(),
-                operators.stream()
-                        .flatMap(each -> each.getFreezeWindows().entrySet().stream())
-                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
                 totals,
                 endMillis);
         Violations violations = HistoryChecker.checkHistory(

@@ -11,10 +11,8 @@ import dev.koru.runtime.NodeAddress;
 import dev.koru.testkit.Simulation;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** The robots of one run, with their inventory and history. One run in eight has a larger fleet, where the gate has more power. */
 final class VirtualFleet {
@@ -29,8 +27,6 @@ final class VirtualFleet {
 
     /** The mean number of seconds between two takeovers of a robot, by the id of a bad model. */
     private final Map<Long, Integer> takeoverIntervals = new HashMap<>();
-
-    private final Set<String> badDigests = new HashSet<>();
 
     VirtualFleet(Simulation simulation) {
         this(simulation, simulation.getRandom().nextInt(8) == 0);
@@ -94,16 +90,10 @@ final class VirtualFleet {
 
     void markBad(VirtualModel model, int takeoverIntervalSeconds) {
         takeoverIntervals.put(ModelDigests.toModelId(model.getDigest()), takeoverIntervalSeconds);
-        badDigests.add(model.getDigest());
-    }
-
-    /** Ends the takeovers of all bad models. A rollback of one is still no false one. */
-    void endHarm() {
-        takeoverIntervals.clear();
     }
 
     boolean isBad(String digest) {
-        return badDigests.contains(digest);
+        return takeoverIntervals.containsKey(ModelDigests.toModelId(digest));
     }
 
     private void addCohort(String site, String task, int robotCount) {

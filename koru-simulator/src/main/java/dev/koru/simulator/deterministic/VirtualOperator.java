@@ -17,6 +17,7 @@ import dev.koru.api.rollout.GuardSpec;
 import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutProgress;
 import dev.koru.api.rollout.RolloutSpec;
+import dev.koru.api.rollout.RolloutState;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.api.rollout.StageSpec;
 import dev.koru.cluster.RolloutSuspender;
@@ -26,7 +27,6 @@ import dev.koru.runtime.Environment;
 import dev.koru.security.Identity;
 import dev.koru.simulator.history.DecisionLog;
 import dev.koru.simulator.history.History;
-import dev.koru.simulator.history.Interval;
 import dev.koru.testkit.Simulation;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -63,7 +63,6 @@ final class VirtualOperator {
     private UnaryOperator<ModelManifest.Builder> declaration = UnaryOperator.identity();
     private List<GuardSpec> guards = List.of();
     private boolean largeModels;
-    private final Map<String, List<Interval>> freezeIntervals = new HashMap<>();
     private int modelCount;
     private int remainingNodeChanges;
 
@@ -187,15 +186,6 @@ final class VirtualOperator {
         return progress.map(RolloutProgress::unrevertedCount).orElse(0) == 0;
     }
 
-    /** See {@link History#freezeWindows}. */
-    Map<String, List<Interval>> getFreezeWindows() {
-        return freezeIntervals;
-    }
-
-    private static long parseEpochMillis(String utcTime) {
-        return LocalDateTime.parse(utcTime).toInstant(ZoneOffset.UTC).toEpochMilli();
-    }
-
     List<History.ProgressRead> listProgressReads() {
         return progressReads;
     }
@@ -225,11 +215,6 @@ final class VirtualOperator {
             fleet.markBad(model, 8);
         }
         registerModel(model);
-        freezeIntervals.put(
-                model.getName(),
-                freezeWindows.stream()
-                        .map(window -> new Interval(parseEpochMillis(window.start()), parseEpochMillis(window.end())))
-                        .toList());
         RolloutSpec spec = new RolloutSpec(
                 model.getName(), model.getName(), Selector.ALL, STAGES, List.of(), null, false, true, freezeWindows);
         client.decide(
@@ -278,6 +263,14 @@ final class VirtualOperator {
                 .filter(rollout -> rollout.state().isActive()
                         && Components.toWireName(rollout.component()).equals(component))
                 .findFirst();
+    }
+
+    List<RolloutStatus> listPromotedBadRollouts() {
+        return client.call(api -> api.rollouts().listRollouts()).stream()
+                .filter(rollout -> rollout.state() == RolloutState.PROMOTED
+                        && isOwnModel(rollout.modelDigest())
+                        && fleet.isBad(rollout.modelDigest()))
+                .toList();
     }
 
     void advance(RolloutStatus rollout) {

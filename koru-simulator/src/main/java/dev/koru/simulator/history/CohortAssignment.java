@@ -21,19 +21,12 @@ final class CohortAssignment {
     private final Set<Long> ownPromotedModelIds = new HashSet<>();
     private final Set<Long> withdrawnModelIds = new HashSet<>();
     private final Set<Long> probedModelIds = new HashSet<>();
-
-    /** The models whose probe ended in a freeze window. No decision records the cohort's return after it. */
-    private final Set<Long> postponedModelIds = new HashSet<>();
-
-    private final Predicate<Decision> isFrozen;
     private boolean wasListed;
     private long canaryModelId;
     private long drawnModelId;
     private long swappingModelId;
 
-    CohortAssignment(
-            List<Decision> decisions, Predicate<Decision> listsCohort, Predicate<Decision> isFrozen, Stamp stamp) {
-        this.isFrozen = isFrozen;
+    CohortAssignment(List<Decision> decisions, Predicate<Decision> listsCohort, Stamp stamp) {
         decisions.stream()
                 .takeWhile(decision -> decision.stamp().compareTo(stamp) <= 0)
                 .forEach(decision -> applyDecision(decision, listsCohort.test(decision)));
@@ -45,10 +38,7 @@ final class CohortAssignment {
      */
     boolean allowsCandidate(long modelId) {
         if (modelId == 0) {
-            return canaryModelId == 0
-                    || canaryModelId == swappingModelId
-                    || probedModelIds.contains(canaryModelId)
-                    || postponedModelIds.contains(canaryModelId);
+            return canaryModelId == 0 || canaryModelId == swappingModelId || probedModelIds.contains(canaryModelId);
         }
         return modelId == canaryModelId || probedModelIds.contains(modelId) || modelId == drawnModelId;
     }
@@ -113,12 +103,7 @@ final class CohortAssignment {
             case PROMOTE -> ownPromotedModelIds.add(modelId);
             case DRAW -> drawnModelId = modelId;
             case PROBE_START -> probedModelIds.add(modelId);
-            case PROBE_CLEAR, PROBE_UNDECIDED -> {
-                probedModelIds.remove(modelId);
-                if (isFrozen.test(decision)) {
-                    postponedModelIds.add(modelId);
-                }
-            }
+            case PROBE_CLEAR, PROBE_UNDECIDED -> probedModelIds.remove(modelId);
             default -> {}
         }
         if (DecisionLog.isRollback(decision) || decision.kind() == DecisionKind.EXCLUDE) {

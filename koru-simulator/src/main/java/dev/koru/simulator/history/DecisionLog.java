@@ -31,15 +31,11 @@ public final class DecisionLog {
     private static final Set<DecisionKind> ROLLBACKS =
             EnumSet.of(DecisionKind.ROLLBACK, DecisionKind.COHORT_ROLLBACK, DecisionKind.SUSPEND, DecisionKind.RECALL);
 
-    /** The gate reads the freeze windows at most this long before its step is saved. */
-    private static final long MAX_SAVE_DELAY_MILLIS = 2000;
-
     private record CohortStamp(int cohortId, Stamp stamp) {}
 
     private final List<Decision> decisions;
     private final List<Decision> componentDecisions;
     private final List<Decision> rollbacks;
-    private final Map<String, List<Interval>> freezeWindows;
     private final IdentityHashMap<Decision, BitSet> cohortsByDecision = new IdentityHashMap<>();
     private final Map<CohortStamp, CohortAssignment> assignments = new ConcurrentHashMap<>();
 
@@ -64,7 +60,6 @@ public final class DecisionLog {
         if (reads.isEmpty()) {
             throw new IllegalArgumentException("logReads must end with a read of the final decision log");
         }
-        freezeWindows = history.freezeWindows();
         decisions = reads.get(reads.size() - 1).decisions();
         componentDecisions = decisions.stream()
                 .filter(decision -> isOwnDigest.test(decision.modelDigest()))
@@ -152,15 +147,7 @@ public final class DecisionLog {
     CohortAssignment getAssignment(int cohortId, Stamp stamp) {
         return assignments.computeIfAbsent(
                 new CohortStamp(cohortId, stamp),
-                absent -> new CohortAssignment(
-                        componentDecisions, decision -> listsCohort(decision, cohortId), this::isFrozen, stamp));
-    }
-
-    private boolean isFrozen(Decision decision) {
-        long savedMillis = decision.savedAt().toEpochMilli();
-        return freezeWindows.getOrDefault(decision.rollout(), List.of()).stream()
-                .anyMatch(window -> savedMillis >= window.startMillis()
-                        && savedMillis <= window.endMillis() + MAX_SAVE_DELAY_MILLIS);
+                absent -> new CohortAssignment(componentDecisions, decision -> listsCohort(decision, cohortId), stamp));
     }
 
     private boolean listsCohort(Decision decision, int cohortId) {

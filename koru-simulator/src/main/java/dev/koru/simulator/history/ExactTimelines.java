@@ -63,9 +63,6 @@ public final class ExactTimelines {
                         startMillis + MARGIN_MILLIS,
                         millis -> millis < period.endMillis() - MARGIN_MILLIS,
                         millis -> millis + 1000)
-                .filter(millis -> robot.getUnrecordedPeriodsList().stream()
-                        .noneMatch(unrecorded -> millis > unrecorded.getStartMillis() - MARGIN_MILLIS
-                                && millis <= unrecorded.getEndMillis() - MARGIN_MILLIS))
                 .filter(millis -> findModelId(changes, startTime.plusMillis(millis)) != modelId)
                 .mapToObj(millis -> "%s ran model %016x in %s, but its timeline differs at %d ms: %s"
                         .formatted(robot.getRobotName(), modelId, period, millis, changes))

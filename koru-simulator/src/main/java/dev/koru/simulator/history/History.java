@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * @param revocationMillis when the revocation of a robot was confirmed, by robot name
  * @param majorityLosses intervals in which no majority of the controllers could communicate
  * @param clusterOutages intervals in which faults may have left robots with no path to an up-to-date gateway
- * @param freezeWindows the freeze windows of each rollout that has any, by its name, in milliseconds since the epoch
  * @param storedTotals totals by robot name, read after the robots had time to empty their spools; null skips P3
  * @param endMillis when the robots' histories ended
  */
@@ -32,7 +31,6 @@ public record History(
         Map<String, Long> revocationMillis,
         List<Interval> majorityLosses,
         List<Interval> clusterOutages,
-        Map<String, List<Interval>> freezeWindows,
         @Nullable Map<String, ReportTotals.RobotTotals> storedTotals,
         long endMillis) {
 
@@ -58,7 +56,6 @@ public record History(
                 revocationMillis,
                 majorityLosses,
                 clusterOutages,
-                freezeWindows,
                 null,
                 endMillis);
     }

@@ -111,7 +111,6 @@ record RunContext(
                 Map.of(),
                 majorityLosses,
                 majorityLosses,
-                Map.of(),
                 storedTotals,
                 endMillis);
     }

@@ -14,11 +14,8 @@ import dev.koru.protocol.wire.RobotMessage;
 import dev.koru.protocol.wire.Summary;
 import dev.koru.simulator.wire.RobotEvent;
 import dev.koru.simulator.wire.RobotHistory;
-import dev.koru.simulator.wire.UnrecordedPeriod;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -30,8 +27,6 @@ import java.util.function.LongSupplier;
 final class RobotRecorder {
     private static final long MIN_RECORDED_CONTACT_LOSS_MILLIS = 10_000;
     /** Beyond this many unanswered messages of one kind, the oldest send time is forgotten. */
-    private static final long NO_DISK_FAULT = Long.MAX_VALUE;
-
     private static final int MAX_SEND_TIMES = 512;
 
     private record SendTime(long key, long timeMillis) {}
@@ -44,9 +39,6 @@ final class RobotRecorder {
     private final Deque<SendTime> grantNonces = new ArrayDeque<>(1);
     private final Deque<SendTime> leaseNonces = new ArrayDeque<>(2);
     private final Deque<SendTime> summaries = new ArrayDeque<>(2);
-    private final List<UnrecordedPeriod> unrecordedPeriods = new ArrayList<>(0);
-    private long diskFaultStartMillis = NO_DISK_FAULT;
-    private long storedSummaryMillis;
     private long lastContactMillis;
     private long lastSummarySequence;
     private long bootId;
@@ -75,12 +67,8 @@ final class RobotRecorder {
                 .setContactLostSinceMillis(lastContactMillis)
                 .build();
         Map<String, RobotHistory> histories = new TreeMap<>();
-        components.forEach((name, recorder) -> histories.put(
-                name,
-                recorder.copyHistory()
-                        .addEvents(end)
-                        .addAllUnrecordedPeriods(unrecordedPeriods)
-                        .build()));
+        components.forEach((name, recorder) ->
+                histories.put(name, recorder.copyHistory().addEvents(end).build()));
         return requireNonNull(histories.remove(Components.MAIN)).toBuilder()
                 .setReports(reports.getCounts())
                 .putAllComponentHistories(histories)
@@ -94,12 +82,6 @@ final class RobotRecorder {
     void recordAgentRunning(boolean running) {
         addEvent(RobotEvent.newBuilder().setAgentRunning(running));
         if (!running) {
-            if (diskFaultStartMillis != NO_DISK_FAULT) {
-                unrecordedPeriods.add(UnrecordedPeriod.newBuilder()
-                        .setStartMillis(Math.max(diskFaultStartMillis, storedSummaryMillis))
-                        .setEndMillis(clock.getAsLong())
-                        .build());
-            }
             reports.recordCrash();
             components.values().forEach(ComponentRecorder::forgetMessages);
             lastSummarySequence = 0;
@@ -144,7 +126,6 @@ final class RobotRecorder {
 
     void recordDiskFaulty(boolean faulty) {
         reports.setDiskFaulty(faulty);
-        diskFaultStartMillis = faulty ? Math.min(diskFaultStartMillis, clock.getAsLong()) : NO_DISK_FAULT;
     }
 
     void recordProduced(int reportCount) {
@@ -221,7 +202,6 @@ final class RobotRecorder {
         acknowledgement.getRangesList().forEach(range -> reports.recordAcknowledged(range, clock.getAsLong()));
         while (!summaries.isEmpty() && summaries.getFirst().key() <= acknowledgement.getSummarySequence()) {
             SendTime sent = summaries.removeFirst();
-            storedSummaryMillis = sent.timeMillis();
             int distance = (int) Math.min(
                     acknowledgement.getSummarySequence() - sent.key(), acknowledgement.getEarlierDelaysMillisCount());
             int delayMillis = distance == 0

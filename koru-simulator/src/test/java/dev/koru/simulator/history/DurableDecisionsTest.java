@@ -5,7 +5,6 @@ import static dev.koru.simulator.history.HistoryFixture.createDirective;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.rollout.DecisionKind;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class DurableDecisionsTest {
@@ -15,18 +14,6 @@ class DurableDecisionsTest {
     void acceptsEitherResultOfAnUnknownOutcome() {
         history.addCall(0, "key-10", History.Outcome.UNKNOWN);
         history.addCall(0, "absent", History.Outcome.UNKNOWN);
-        assertThat(history.findBrokenRules()).isEmpty();
-    }
-
-    @Test
-    void acceptsTheOldModelAfterAClearOnlyInAFreezeWindow() {
-        history.saveDecision(100, DecisionKind.PROBE_START, 1, 11);
-        history.saveDecision(200, DecisionKind.PROBE_CLEAR, 1, 12);
-        history.addEvent(300).setDirective(HistoryFixture.createDirective(1, 12, 0));
-        history.freezeWindows.put("release", List.of(new Interval(60_000, 120_000)));
-        assertThat(history.findBrokenRules()).containsExactly(Rule.DIRECTIVE_NOT_SAVED);
-
-        history.freezeWindows.put("release", List.of(new Interval(0, 60_000)));
         assertThat(history.findBrokenRules()).isEmpty();
     }
 

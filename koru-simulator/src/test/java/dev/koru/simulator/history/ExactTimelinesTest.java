@@ -26,29 +26,4 @@ class ExactTimelinesTest {
                         history.robot.build(), List.of(start), Instant.EPOCH, new Interval(windowStartMillis, 100_000)))
                 .hasSize(expectedCount);
     }
-
-    /** The robot runs the candidate from second 10, and its agent crashes in second 70. */
-    @ParameterizedTest
-    @CsvSource({"40, 40, 0", "40, 70, 1", "30, 40, 1"})
-    void acceptsAnEarlyEndOnlyWhereNothingCouldRecordTheModel(
-            long timelineEndSecond, long unrecordedSecond, int expectedCount) {
-        HistoryFixture history = new HistoryFixture();
-        history.switchModel(10_000, HistoryFixture.CANDIDATE);
-        history.addEvent(70_000).setAgentRunning(false);
-        history.robot
-                .addUnrecordedPeriodsBuilder()
-                .setStartMillis(1000 * unrecordedSecond)
-                .setEndMillis(70_000);
-        List<ModelStart> changes = List.of(
-                createStart(10, HistoryFixture.CANDIDATE), createStart(timelineEndSecond, HistoryFixture.OLD_MODEL));
-
-        assertThat(ExactTimelines.findMismatches(
-                        history.robot.build(), changes, Instant.EPOCH, new Interval(0, 100_000)))
-                .hasSize(expectedCount);
-    }
-
-    private static ModelStart createStart(long second, long modelId) {
-        String digest = HexFormat.of().toHexDigits(modelId).repeat(4);
-        return new ModelStart(Instant.ofEpochSecond(second), "model", digest, null, null, null, null);
-    }
 }

@@ -34,7 +34,6 @@ public final class HistoryFixture {
     final Map<String, Long> revocationMillis = new HashMap<>();
     final List<Interval> majorityLosses = new ArrayList<>();
     final List<Interval> clusterOutages = new ArrayList<>();
-    final Map<String, List<Interval>> freezeWindows = new HashMap<>();
     final Map<String, ReportTotals.RobotTotals> storedTotals = new HashMap<>();
     final RobotHistory.Builder robot =
             RobotHistory.newBuilder().setRobotName("robot").setInstalledModelId(OLD_MODEL);
@@ -147,7 +146,6 @@ public final class HistoryFixture {
                 revocationMillis,
                 majorityLosses,
                 clusterOutages,
-                freezeWindows,
                 storedTotals,
                 1_000_000);
     }
