@@ -111,3 +111,5 @@ In the largest fleets, `rollback --wait` returns up to 12 s after the reverts, a
 | `ReportExportTest` | Unchanged, but `StoredSumsTest` now requires a second page for more than 10,000 sums, and the same totals as the reports |
 
 With these changes, seeds 1 to 100 passed in one run, with 2,615 faults and 142 probes. Seeds 30118 and 73001527 passed too.
+
+The reviewer read these changes and the others up to `a17cca93`. None weakens a further test.
