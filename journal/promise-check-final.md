@@ -1,7 +1,7 @@
 # Final promise check
 
 The tester is a model that wrote none of Koru's code. All runs used real processes, 4 to 18 robots and `-XX:TieredStopAtLevel=1`, on 32 shared cores with a load of
-85 to 190, so the times say nothing about scale. No run lost a confirmed report or write, or stored a report twice. One result [differs from the manual](#findings).
+85 to 190, so the times say nothing about scale. No run lost a confirmed report or write, or stored a report twice. One result [differed from the manual](#findings).
 
 ## Promises
 
@@ -49,10 +49,10 @@ The checkers detected all 32 corruptions of the record of 14401, and all 33 of e
 ## Findings
 
 **Product: an offline robot that an import moves to another site stays under its former site until it reconnects**, in rows and in hourly sums.
-[Reports](../docs/reports.md#commands) says that the sums use the cohort that the robot was in when a report ended. In the three moves of 14401, the site changed
+[Reports](../docs/reports.md#commands) said only that the sums use the cohort that the robot was in when a report ended. In the three moves of 14401, the site changed
 35, 37 and 46 s later than for the connected robot of the same import. One window had 6,071 reports for a cohort, and the record allows 3,970 to 4,683.
-The sums of both sites together were exact, and an offline move to another task was dated to its import. The rule looks intended, because a row's `site` is where the
-report was made, but the manual did not state it for offline robots. The check was not changed.
+The sums of both sites together were exact, and an offline move to another task was dated to its import. The manual and the [known issues](../docs/known-issues.md) now state this.
+Neither the product nor the check was changed.
 
 ## Not checked
 
