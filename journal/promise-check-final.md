@@ -1,7 +1,7 @@
 # Final promise check
 
 The tester is a model that wrote none of Koru's code. All runs used real processes, 4 to 18 robots and `-XX:TieredStopAtLevel=1`, on 32 shared cores with a load of
-85 to 190, so the times say nothing about scale. No run lost a confirmed report or write, or stored a report twice. One result [differed from the manual](#findings).
+83 to 191, so the times say nothing about scale. No run lost a confirmed report or write, or stored a report twice. One result [differed from the manual](#findings).
 
 ## Promises
 
@@ -32,6 +32,7 @@ Code still landed during the check, so there are three builds. Writes are confir
 | `components.py` 14501 | `48c47dca` | 32,315, 556 | 3,510 | No violation in 117 expectations |
 | `storage.py` 14601 | `48c47dca` | 64,377, 9 | 2,206 | No violation |
 | `sums` 14401 | `48c47dca` | 184,858, 89 | 5,106 | **16 violations, all from the finding below.** No other in 19 hourly exports, 6 filtered exports and 9 stages, with 45 `.sums` files |
+| `sums` 14402, one round instead of three | `5cec0560` | 41,235, 6 | 1,520 | **10 violations, all from that finding.** No other in 11 hourly exports, 4 filtered exports and 3 stages, within one hour |
 | `hooks` 14701 | `48c47dca` | 12,715, 31 | 2,861 | No violation in 33 expectations. A frozen agent's robot reverted after 119.1 s |
 | `hooks` 14702 | `5cec0560` | 12,333, 35 | 2,905 | The same, after 119.3 s |
 
@@ -44,7 +45,7 @@ Four earlier runs, of `fb3bbd3b`, served to develop the scripts:
 | `hooks` 14011 | **No agent started**: the script omitted the required `safe_stop` hook |
 | `hooks` 14012 | **Ended before the site node and the final check**: the tester rebased the checkout in use, and its rebuild failed |
 
-The checkers detected all 32 corruptions of the record of 14401, and all 33 of each complete `hooks` run. The 39 tests of the harness's own checks passed at `fb3bbd3b`.
+The checkers detected all 32 corruptions of the record of 14401, all 26 of 14402, and all 33 of each complete `hooks` run. The 39 tests of the harness's own checks passed at `fb3bbd3b`.
 
 ## Findings
 
