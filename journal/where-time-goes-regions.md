@@ -1,6 +1,6 @@
 # Where the time goes, with regions
 
-**At 42,000 robots the machines wait for the statistics, and then for the last robot's packet. At 1,000,000, the burst of orders loses packets, and after a region's loss each controller's gate thread is the bottleneck.**
+**At both sizes the machines now mostly wait: for the statistics, and then for the last robot's packet.** [The final code](#the-final-code) has the current table. Earlier, at 1,000,000 robots, the burst of orders lost packets, and after a region's loss the gate thread was the bottleneck.
 
 ## Questions for separate machines
 
@@ -162,3 +162,61 @@ What stands in the way at 1,000,000:
 2. **The order's burst loses packets.** The gateways retransmitted 9.4% up to the 90% of the first rollout, against 0.6% before it. The last 0.1% of the robots then took another second.
 3. **A rollout's start closes connections**: 500,000 in the first, while downloads began, with a freshness p99 of 5 s. No fault was injected. Download connections may be among those counted.
 4. Ingest nodes still had collection pauses of up to 456 ms.
+
+## The final code
+
+Each run had new machines, except that F and H followed E and G on theirs. No old build ran beside them, and no history has a violation.
+
+| Run | Robots | Commit; seed | Adds |
+|---|---|---|---|
+| O | 1,000,000 | `2ab484eb`; 9501 | [Gauges in one array](gate-thread.md), a [summary period of 4 s](summary-period.md), [staged packets](rollback-burst.md), and a third process on each eastern gateway machine |
+| P | 1,000,000 | `81c2e88f`; 9521 | The gate's warm-up, paced downloads, half as many batches, and longer sleeps of the gateways' threads |
+| E, F | 42,000, with one and three components | `fb3bbd3b`; 9511, 9512 | The same code, in which the staging also delayed a small fleet's standby orders |
+| G, H | The same | `5cec0560`; 9531, 9532 | No such delay below 250,000 robots |
+
+In O, hosts stole 21% of the gateways' CPU time, and 61% on the worker machine that had the last robots. So P started 16 spare machines, measured each machine's stolen time under a load of 3 s,
+and left the worst gateway and worker machines of each location unused. Its gateways lost 7%. **P's gain over O is that of the code and of the machines together.**
+
+| Phase, ms | O | O: east cut off | P | P: east cut off |
+|---|---|---|---|---|
+| Onset to the reference gate's alarm | 737; 463 | 619 | 592; 648; 615 | 487 |
+| That alarm to the first order | 327; 540 | 422 | 295; 253; 312 | 783 |
+| Order to half of the robots | 190; 212 | 194 | 169; 148; 141 | 175 |
+| to 90% | 378; 351 | 357 | 298; 253; 253 | 300 |
+| to 99% | 761; 612 | 614 | 502; 375; 357 | 587 |
+| to 99.9% | 1,216; 889 | 914 | 760; 499; 457 | 873 |
+| to the last | 2,431; 1,392 | 5,987 | 952; 1,103; 884 | 7,120 |
+| Workers finished: half; 90%; last, of the last rollout | 661; 866; 1,392 | 971; 1,715; 5,987 | 383; 476; 884 | 920; 1,216; 7,120 |
+| `evidence_to_revert` (limit 190) | **2,758; 1,932** | 6,409 | 1,247; 1,356; 1,196 | 7,903 |
+| `onset_to_revert` | 4,129; 2,699 | 7,229 | 2,348; 2,485; 2,012 | 8,594 |
+| Server CPU per report, µs | **5.0; 5.3** | | 3.5; 3.6; 3.5 | |
+| 99% deliver again, s; dials per lost connection | | 10.6; 1.10 | | 18.7; 1.12 |
+
+Neither run had an election without a fault. The cut region had the controllers' leader in O, but not in P. A profile of O's second rollout shows that the tick that decided ran for 460 ms,
+which the warm-up addresses. P's 3.5 µs are 2.4 on the gateways, 0.8 on the ingest nodes and 0.3 on the controllers.
+
+| Phase, ms | E | E: regions cut off | F | G | G: regions cut off | H |
+|---|---|---|---|---|---|---|
+| Onset to the reference gate's alarm | 1,346; 1,065; 817 | 1,264; 1,549; 783 | 916; 1,309; 1,206 | 1,290; 710; 850 | 858; 835; 963 | 1,505; 860; 879 |
+| That alarm to the first order | 166; -37; 1 | -1; -61; -1 | 116; 28; 40 | 101; 105; **431** | 79; 130; 118 | 81; 139; 122 |
+| Order to half of the robots | 150; 134; 134 | 136; 231; 157 | 179; 164; 179 | 139; 142; 120 | 133; 184; 196 | 173; 155; 158 |
+| to 90% | 244; 287; 219 | 216; 457; 253 | 314; 348; 301 | 214; 252; 211 | 213; 360; 348 | 314; 318; 345 |
+| to the last | 442; 717; 435 | 850; 1,493; 1,364 | 648; 726; 550 | 432; 512; 415 | 663; 1,168; 1,125 | 649; 787; 1,038 |
+| `evidence_to_revert` (limit 180) | **608; 680**; 436 | 849; 1,432; 1,363 | 764; 754; 590 | 533; **617; 846** | 742; 1,298; 1,243 | 730; 926; 1,160 |
+| Server cores in the storm | 3.9; 3.7; 3.4 | | 4.5; 4.1; 3.9 | 3.6; 3.5; 3.1 | | 4.1; 3.8; 3.8 |
+
+With every ingest process frozen, E needed 505 ms and G 562. These runs are slower than D, which met 600 ms in all three rollouts. One run each cannot tell the code from the machines.
+
+| Share of the cores up to the 90%: Java; kernel and tunnel; stolen; idle | G, third rollout | P, third rollout | Disks busy |
+|---|---|---|---|
+| Controller | 7; 4; 4; 85% | 15; 17; 10; 58% | 0% |
+| Ingest | 5; 3; 9; 83% | 12; 10; 6; 71% | 5%; 7% |
+| Gateway | 17; 17; 5; 61% | 12; 15; 6; 67% | 1%; 3% |
+
+What stands in the way:
+
+1. **The last 0.1% of the robots** take half of the fan-out's time at 1,000,000 robots. With 0.5% loss on each of two paths, some of 500,000 robots probably lose both copies and wait for a retransmission.
+2. **With a region cut off, a few robots need 5 to 7 s** at 1,000,000 robots, on their one remaining connection. Gateways retransmitted 43% of their packets then, most of them probably into the cut. The cause was not found.
+3. **From the alarm to the order**, 1,000,000 robots still need 250 to 310 ms, against a limit of 77. G's 431 ms was not examined. The cluster's gate sees events in another order, and can cross its threshold later.
+4. **Three components** slow the order's path to the 90% by about 100 ms, and the tail by more. The cause is not known.
+5. **2.2 µs per report** needs fewer packets: the gateways' kernels and tunnels already use three times the Java processes' time.
