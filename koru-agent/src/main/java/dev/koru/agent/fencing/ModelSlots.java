@@ -261,10 +261,14 @@ final class ModelSlots {
 
     /** A probe makes a stored fallback the known-good model again. That is a revert, so it needs no grant. */
     private static boolean isDemoted(AgentStateOrBuilder state, DesiredState desired) {
-        ModelManifest suspect = desired.hasCandidate() ? desired.getCandidate() : desired.getPrefetch();
+        String digest = state.getKnownGood().getDigest();
+        // A pinned model takes the candidate's field, and moves the probed model to that of the prefetch.
+        boolean suspected = digest.equals(desired.getCandidate().getDigest())
+                || ((!desired.hasCandidate() || desired.getPinned())
+                        && digest.equals(desired.getPrefetch().getDigest()));
         return !desired.getFrozen()
-                && !suspect.getDigest().isEmpty()
-                && suspect.getDigest().equals(state.getKnownGood().getDigest())
+                && !digest.isEmpty()
+                && suspected
                 && state.getFallbacksList().stream().anyMatch(slot -> isKnownGood(slot, desired))
                 && HoldRules.allowsDemotion(state, desired);
     }

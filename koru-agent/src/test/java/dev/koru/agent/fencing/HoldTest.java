@@ -246,6 +246,20 @@ class HoldTest extends SingleRobotFixture {
     }
 
     @Test
+    void probeRevertsAPinnedRobotWithoutAGrant() {
+        promoteCandidate();
+        cluster.granting = false;
+        robot.switchedDigests.clear();
+
+        publishAndWait(createCanaryState(MODEL_A, MODEL_C, ROLLOUT_ID + 1).toBuilder()
+                .setPinned(true)
+                .setPrefetch(MODEL_B)
+                .setWatched(true));
+
+        robot.assertSwitches(MODEL_A);
+    }
+
+    @Test
     void commandDuringTheSwitchToACandidateHoldsTheCandidate() {
         robot.switchTime = Duration.ofSeconds(10);
         publishCandidate();
