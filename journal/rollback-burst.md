@@ -68,3 +68,18 @@ The guess was that the follow-up directives saturated the machine. They are now 
 and those with the rollback have 460 to 1,100. The order reaches half of the robots after 370 to 400 ms, while the simulated robots lag by over a second. With as many robots per thread on an
 unsaturated machine, that takes about 100 ms. So 30 threads of simulated robots, 52 of gateways and the compilers of 28 processes compete for 32 virtual cores.
 A simulated robot's profile is flat: about 65 µs per order or directive, mostly cache misses in the agent. The target needs a cheaper agent core, or the robots on other machines.
+
+## The final code beside 9eedafde
+
+`benchmarks/large-fleet` ran alternately on one machine of 32 virtual cores, with a timeout of 270 s. Its host was contended, so the times are unreliable, and no seed finished on both commits.
+
+| Commit; seed | Outcome | Reports/s | Freshness p99, ms | `evidence_to_revert`, ms | Partition µs per report | Waited for the host, core-seconds |
+|---|---|---|---|---|---|---|
+| `9eedafde`; 9931 | Never connected | | | | | 1,509 |
+| `e7e46823`; 9931 | No violation, one election | 664,177 | 9,791 | 4,881 | 1.41 | 1,165 |
+| `9eedafde`; 9932 | No violation | 644,303 | 2,895 | 1,737 | 3.64 | 636 |
+| `e7e46823`; 9932 | Timed out after the storm, unchecked | | | | | 1,396 |
+| `9eedafde`; 9933 | Never connected | | | | | 1,925 |
+| `e7e46823`; 9933 | No violation | 958,001 | 4,575 | 2,185 | 1.31 | 834 |
+
+The script exited with 0 for the first run, although that had failed.
