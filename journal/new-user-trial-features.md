@@ -27,3 +27,15 @@ After the fixes, real processes repeated the cases of the first three rows witho
 | Models | Prefetch windows, site rates, and two changed releases of 12 MB, which arrived intact |
 
 Not tried: the dashboard's sign-in, token renewal, hook programs of another user, site caches, and AWS itself.
+
+## A second tester of the hooks
+
+Another model ran 24 new cases on `1aaec288`, and broke the promise in 8. They are not fixed, and have no test.
+
+1. Promote a model, and restart the agent with a slow `activate` hook.
+2. Send the agent SIGTERM. The hook survives.
+3. Replace the agent directory with a copy, enroll again, or change the directory's owner and the agent's user.
+4. Start the agent. `rollout rollback --wait` exits with 0, and the old hook then switches to the rolled-back model.
+
+A candidate's hook does the same if the agent, its supervisors and its watchdog get SIGKILL. The probable cause is that `HookRunRecords` finds its records by the directory's inode and owner.
+Of the other cases, 13 held, two correctly exited with 9, and one was inconclusive. In two that held, with the hooks removed and no client attached, `--wait` exited with 0 although nothing had reverted the robot.
